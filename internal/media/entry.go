@@ -5,9 +5,6 @@ import "time"
 // MaxPartDuration is the PART-TARGET of every playlist. No track of a part is longer.
 const MaxPartDuration = 214 * time.Millisecond
 
-// MinChunkBytes is the smallest piece of an open video part that is worth a message of its own.
-const MinChunkBytes = 16 << 10
-
 // IndexEntry describes one cut of a channel's timeline. All tracks are cut at
 // the same instants, to the nearest frame.
 type IndexEntry struct {

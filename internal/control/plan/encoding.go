@@ -75,17 +75,19 @@ func (r *Report) Decode(message []byte) error {
 		channel := &r.storage[index]
 		r.Channels[reader.ReadString()] = channel
 		decoder.visitChannel(channel)
-		if err := channel.Active.Validate(); err != nil {
-			reader.Fail(err)
-		}
 	}
 	hasTrailer := reader.Len() > 0
 	for index := range r.storage {
-		if channel := &r.storage[index]; hasTrailer {
+		channel := &r.storage[index]
+		if hasTrailer {
 			decoder.visitChannelTrailer(channel)
 		} else {
 			// A node that does not measure the shortfall cannot rule out a fault.
 			channel.Shortfall, channel.EntryAge = ShortfallDelivery, Delay{}
+			channel.Active.ChunkMilliseconds, channel.ChunkAge = 0, Delay{}
+		}
+		if err := channel.Active.Validate(); err != nil {
+			reader.Fail(err)
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -144,6 +146,9 @@ func (c *fieldCodec) visitChannelTrailer(channel *ChannelReport) {
 	visitIntegers(c, &channel.Shortfall)
 	visitIntegers(c, &channel.EntryAge.Count)
 	c.visitDurations(&channel.EntryAge.Max)
+	visitIntegers(c, &channel.Active.ChunkMilliseconds)
+	visitIntegers(c, &channel.ChunkAge.Count)
+	c.visitDurations(&channel.ChunkAge.Max)
 }
 
 func (c *fieldCodec) visitPlayers(players *[]PlayerReport) {

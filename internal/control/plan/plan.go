@@ -5,6 +5,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -63,15 +64,32 @@ type Assignment struct {
 	// all, 1 excludes the top rendition, and AudioOnly excludes all video. Any
 	// other value allows at least the channel's lowest rendition.
 	RenditionCap uint8 `json:"rendition_cap"`
+	// ChunkMilliseconds is the time for which the relay collects frames for the site's push
+	// viewers: 0 sends each frame at once, and WholeParts sends none before its part.
+	ChunkMilliseconds uint8 `json:"chunk_ms,omitempty"`
 }
 
-// Validate checks that Cut and RenditionCap are in range.
+// WholeParts is the ChunkMilliseconds of a feed that is not streamed. It is the length of a part.
+const WholeParts = 200
+
+// IsStreamed reports whether frames may travel before their part.
+func (a Assignment) IsStreamed() bool { return a.ChunkMilliseconds < WholeParts }
+
+// GetChunkLength returns ChunkMilliseconds as a duration.
+func (a Assignment) GetChunkLength() time.Duration {
+	return time.Duration(a.ChunkMilliseconds) * time.Millisecond
+}
+
+// Validate checks that the fields are in range.
 func (a Assignment) Validate() error {
 	if a.Cut >= CutCount {
 		return fmt.Errorf("cut %d must be from 0 to %d", a.Cut, CutCount-1)
 	}
 	if a.RenditionCap > AudioOnly {
 		return fmt.Errorf("rendition_cap %d must be from 0 to %d", a.RenditionCap, AudioOnly)
+	}
+	if a.ChunkMilliseconds > WholeParts {
+		return fmt.Errorf("chunk_ms %d must be from 0 to %d", a.ChunkMilliseconds, WholeParts)
 	}
 	return nil
 }

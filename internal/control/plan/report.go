@@ -101,6 +101,8 @@ type ChannelReport struct {
 	EntryAge Delay
 	// PlaylistAge ends when the edge node has the playlist that lists the part.
 	PlaylistAge Delay
+	// ChunkAge runs from the capture of a chunk's first frame until the edge node releases it. Its Count is that of the chunks.
+	ChunkAge Delay
 }
 
 // Shortfall says where media was lost before it reached an edge node. It does not

@@ -19,7 +19,10 @@ import (
 var (
 	names       = rapid.StringMatching(`[A-Za-z0-9][A-Za-z0-9_-]{0,62}`)
 	assignments = rapid.Custom(func(t *rapid.T) Assignment {
-		return Assignment{Cut: Cut(rapid.Uint8Max(CutCount-1).Draw(t, "cut")), RenditionCap: rapid.Uint8Max(AudioOnly).Draw(t, "cap")}
+		return Assignment{
+			Cut: Cut(rapid.Uint8Max(CutCount-1).Draw(t, "cut")), RenditionCap: rapid.Uint8Max(AudioOnly).Draw(t, "cap"),
+			ChunkMilliseconds: rapid.Uint8Max(WholeParts).Draw(t, "chunk length"),
+		}
 	})
 )
 

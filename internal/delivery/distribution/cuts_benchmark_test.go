@@ -167,7 +167,7 @@ func publishFrames(ctx context.Context, hub *Hub, channel string, phase time.Dur
 	defer ticker.Stop()
 	zeros := make([]byte, 1<<17)
 	for index := media.FirstIndex(0); ctx.Err() == nil; index++ {
-		record := media.IndexRecord{Entry: *newEntry(index), OriginState: zeros[:64], Audio: newPayload(media.TrackAudio, index, 1600)}
+		record := media.IndexRecord{Entry: *newEntry(index), OriginState: zeros[:64], Audio: newPayload(media.TrackAudio, index)}
 		parts := []media.Part{{PartKey: media.PartKey{Channel: channel, Index: index}}}
 		for track := range allTracks.All() {
 			parts = append(parts, media.Part{PartKey: media.PartKey{Channel: channel, Track: track, Index: index}})
@@ -181,9 +181,6 @@ func publishFrames(ctx context.Context, hub *Hub, channel string, phase time.Dur
 					size *= 6
 				}
 				part.Payload = media.Frame{Duration: 3000, Keyframe: isKeyframe, Data: zeros[:size]}.AppendTo(part.Payload)
-				if frame < framesPerPart-1 {
-					hub.OnPrefix(part.PartKey, 1, part.Payload)
-				}
 			}
 		}
 		record.Entry.CaptureTime = hub.Network.Now().Add(-partDuration)
@@ -227,6 +224,8 @@ func (s *timingSink) PutVideo(track media.Track, index uint64, _ []byte) {
 		s.onSwitch()
 	}
 }
+
+func (s *timingSink) PutChunk(*media.Chunk) {}
 
 func (s *timingSink) PutPlaylist(media.Track, uint64, hls.Playlist) {}
 

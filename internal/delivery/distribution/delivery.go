@@ -17,6 +17,9 @@ type delivery struct {
 	floors [media.TrackCount]uint64
 	// next is the first index whose entry is not delivered.
 	next uint64
+	// lastEntry is the newest entry that is delivered, or nil.
+	lastEntry *media.IndexEntry
+	cursors   [media.TrackCount]frameCursor
 	// retained are the tracks that were demanded when upstream shed them. Their
 	// viewers leave, but they stay demanded until withdrawalTime after shedAt,
 	// the last entry without them. A link would otherwise seem to have room for them.
@@ -55,6 +58,9 @@ func (d *delivery) setDemand(demand Demand, backfills [media.TrackCount]uint64) 
 			d.deliverVideo(r, track)
 		}
 	}
+	for track := range demand.Streamed.All() {
+		d.deliverChunks(track)
+	}
 }
 
 // deliverRows passes the released rows that the Sink has not seen to it.
@@ -88,8 +94,17 @@ func (d *delivery) deliverRows() {
 			}
 		}
 		r.playlists = nil
+		d.lastEntry = r.entry
+		for _, trackEntry := range r.entry.Tracks {
+			if trackEntry.Track == media.TrackAudio || !trackEntry.Present {
+				d.cursors[trackEntry.Track].observePart(r.entry, trackEntry)
+			}
+		}
 		for track := range d.demand.Tracks.All() {
 			d.deliverVideo(r, track)
+		}
+		for track := range d.demand.Streamed.All() {
+			d.deliverChunks(track)
 		}
 	}
 }
@@ -139,6 +154,8 @@ func (d *delivery) deliverVideo(r *row, track media.Track) {
 		r.delivered = r.delivered.With(track)
 		if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {
 			d.subscription.sink.PutVideo(track, r.entry.Index, packaged)
+			d.cursors[track].observePart(r.entry, trackEntry)
+			d.deliverChunks(track)
 		}
 	}
 }

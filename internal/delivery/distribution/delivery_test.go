@@ -24,6 +24,9 @@ const steadyPause = partDuration + 2*regionDelay
 // directDelay is the least time from a cut in region a to a saved part at the edge of region d.
 const directDelay = 2*regionDelay + time.Millisecond + backhaulDelay
 
+// chunkDelay is the least time from the origin in region a to the edge of region d.
+const chunkDelay = regionDelay + backhaulDelay
+
 func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 	for cut := range plan.Cut(plan.CutCount) {
 		simulateCase(t, fmt.Sprint("cut ", cut), 1, func(s *simulation) {
@@ -39,7 +42,8 @@ func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 			require.Contains(t, v.playlists, h.newest.Load()-1)
 			relay := s.getPrimary(TierEdge, "d-edge-0")
 			counts := s.getLinkSnapshot(relay, "d-edge-0").itemCounts
-			require.Equal(t, cut < plan.CutAfterPackage, counts[itemPrefix] > 0, "prefixes on the backhaul")
+			require.Equal(t, s.isStreamed, counts[itemChunk] > 0, "chunks on the backhaul")
+			v.requireStreamed(topTrack, first+3, h.newest.Load()-1, chunkDelay)
 			require.Equal(t, cut == plan.CutAllRegional, counts[itemPlaylist] > 0, "playlists on the backhaul")
 			report := s.getReport(TierEdge, "d-edge-0").Channels[testChannel]
 			require.Equal(t, relay, report.Upstream)
@@ -58,7 +62,7 @@ func TestRelaySharesThePartsOfItsOwnReplica(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		index := h.newest.Load() - 1
 		v.requireComplete(topTrack, first, index, steadyPause)
-		require.Positive(t, s.getLinkSnapshot("a-0", "a-edge-0").itemCounts[itemPrefix])
+		v.requireStreamed(topTrack, first+3, index, backhaulDelay+siteDelay)
 		getPayload := func(tier Tier) []byte {
 			held := s.hubs[tier]["a-0"].lockStream([]byte(testChannel), time.Now())
 			defer held.mutex.Unlock()
@@ -80,7 +84,9 @@ func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {
 		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
 		v.requireComplete(topTrack, keyframe, newest, 0)
 		require.Len(t, v.listMissing(topTrack, keyframe-partsPerSegment, keyframe-1), partsPerSegment)
+		v.mutex.Lock()
 		require.GreaterOrEqual(t, newest-v.entries[0].Index, uint64(27), "the live window")
+		v.mutex.Unlock()
 
 		time.Sleep(3*time.Second + partDuration*3/4)
 		partCount := int(h.newest.Load()-keyframe) + 1
@@ -151,10 +157,10 @@ func TestUnsavedContentIsNeverDelivered(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		// A deposed origin goes on cutting other content under its old epoch.
 		for index := h.newest.Load() + 2; index < h.newest.Load()+10; index++ {
-			record := &media.IndexRecord{Entry: *newEntry(index), Audio: newPayload(media.TrackAudio, 0, 100)}
+			record := &media.IndexRecord{Entry: *newEntry(index), Audio: newPayload(media.TrackAudio, 0)}
 			deposed := s.hubs[TierReplica]["a-0"]
 			deposed.OnPart(media.Part{PartKey: media.PartKey{Channel: testChannel, Index: index}, Payload: record.Encode()}, 1)
-			deposed.OnPart(media.Part{PartKey: media.PartKey{Channel: testChannel, Track: topTrack, Index: index}, Payload: newPayload(topTrack, 0, 100)}, 1)
+			deposed.OnPart(media.Part{PartKey: media.PartKey{Channel: testChannel, Track: topTrack, Index: index}, Payload: newPayload(topTrack, 0)}, 1)
 		}
 		time.Sleep(3 * time.Second)
 		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
@@ -184,7 +190,8 @@ func TestSlowVideoIsNotSentTwice(t *testing.T) {
 		s.setFaults(0, 0, 700*time.Millisecond)
 		time.Sleep(10 * time.Second)
 		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-8, steadyPause)
-		require.Positive(t, testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches))
+		// A part in chunks is as late as the latest of them, and so is rarely overtaken.
+		require.True(t, s.isStreamed || testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches) > 0)
 		require.LessOrEqual(t, s.getLinkSnapshot("a-0", "a-edge-0").videoBytes, int(h.newest.Load()+2)*(partSizes[topTrack]+10))
 	})
 }

@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"bytes"
 	"math/bits"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
@@ -38,7 +37,7 @@ func (sub *subscriber) forwardSlot(r *row, track media.Track, isUnsent bool) {
 			sub.stream.hub.Network.ReportDemand(sub.peer.name, sub.getPriority(track, r.index).toTransport(), r.slots[track].size)
 		}
 	case isUnsent && sub.hasPayloads():
-		if !sub.sendSlot(itemPart, r, track, 0) && sub.stream.window.isLive(r.index) {
+		if !sub.sendPart(r, track, 0) && sub.stream.window.isLive(r.index) {
 			sub.suspend(media.TrackSet(0).With(track))
 		}
 	case r.slots[track].isSaved:
@@ -46,8 +45,18 @@ func (sub *subscriber) forwardSlot(r *row, track media.Track, isUnsent bool) {
 	}
 }
 
-// sendSlot sends a part, without the prefix that the subscriber already has, or
-// a notice. It returns false if the link refuses a video part.
+// sendPart sends a part, without the frames that the subscriber has been
+// sent in chunks. It returns false if the link refuses a video part.
+func (sub *subscriber) sendPart(r *row, track media.Track, flags itemFlags) bool {
+	sub.chunks.interrupted = sub.chunks.interrupted.Without(getFrameTrack(track))
+	missing, canRebuild := sub.listMissingChunks(r, track)
+	if !canRebuild {
+		return sub.sendSlot(itemPart, r, track, flags)
+	}
+	return (len(missing) == 0 || sub.sendChunks(missing, r.index)) && sub.sendSlot(itemRebuild, r, track, flags)
+}
+
+// sendSlot sends one item for a slot. It returns false if the link refuses a video part.
 func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, flags itemFlags) bool {
 	s := sub.stream
 	outgoing, isValid := s.newItem(itemType, r, track, sub.getCut(r.index))
@@ -55,7 +64,7 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		return true
 	}
 	if track == media.TrackIndex {
-		if itemType == itemPart && s.hub.Tier == TierReplica && sub.peer.verdict.Load().shedsLowestRendition() {
+		if outgoing.isPart() && s.hub.Tier == TierReplica && sub.peer.verdict.Load().shedsLowestRendition() {
 			// No later stage reads the origin's state, and a record without it is valid in the saved form too.
 			if extracted, isValid := s.encodePart(r, track, stage.FormExtracted); isValid {
 				outgoing.payload = extracted
@@ -68,6 +77,14 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 			outgoing.withdrawn = s.getWithdrawn() | sub.withdrawn
 		}
 	}
+	switch {
+	case itemType != itemRebuild:
+	case !sub.peer.isSelf():
+		outgoing.offset, outgoing.payload = uint64(outgoing.frames.size), outgoing.payload[:max(len(outgoing.payload)-outgoing.frames.size, 0)]
+	case track.IsVideo():
+		// This node's other tier shares the payload, and needs only the names of its frames.
+		outgoing.payload, _ = s.encodePart(r, track, stage.FormSaved)
+	}
 	if track == media.TrackIndex || itemType == itemNotice {
 		class := transport.RedundantAudio
 		if sub.mode == modeFull {
@@ -76,48 +93,18 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		sub.peer.queueItem(&outgoing, class, s.now)
 		return true
 	}
-	current := r.slots[track]
-	if partial := current.prefix; partial != nil && stage.GetForm(outgoing.cut, track) == stage.FormSaved && partial.epoch == current.epoch && !sub.peer.isSelf() {
-		if size := partial.sentSizes[sub]; size <= len(partial.bytes) && bytes.HasPrefix(outgoing.payload, partial.bytes[:size]) {
-			outgoing.offset, outgoing.payload = uint64(size), outgoing.payload[size:]
-		}
-	}
-	return sub.offerVideo(&outgoing)
+	return sub.peer.offerVideo(&outgoing, sub.getPriority(track, r.index), sub.getVideoDropHandler(track, r.index), s.now)
 }
 
-func (sub *subscriber) offerVideo(outgoing *item) bool {
-	onDrop, track := sub.peer.videoDrops.onDrop, outgoing.track
-	if sub.peer.verdict.Load().isOutboundFull() && sub.stream.window.isLive(outgoing.index) {
-		// No fetch would be answered, and the parts that follow a dropped one cannot be decoded.
-		onDrop = func() {
-			sub.peer.videoDrops.onDrop()
-			sub.dropped.Or(uint32(media.TrackSet(0).With(track)))
-		}
+// getVideoDropHandler returns the OnDrop of a message with frames of the part of track at index.
+func (sub *subscriber) getVideoDropHandler(track media.Track, index uint64) func() {
+	if !sub.peer.verdict.Load().isOutboundFull() || !sub.stream.window.isLive(index) {
+		return sub.peer.videoDrops.onDrop
 	}
-	return sub.peer.offerVideo(outgoing, sub.getPriority(track, outgoing.index), onDrop, sub.stream.now)
-}
-
-// forwardPrefix sends the start of an open part to a subscriber that packages
-// it itself, so that only its end is left to send when it is cut. This node's
-// other tier gets the whole prefix each time, and so needs no copy of its own.
-func (sub *subscriber) forwardPrefix(r *row, track media.Track) {
-	partial := r.slots[track].prefix
-	cut, offset := sub.getCut(r.index), partial.sentSizes[sub]
-	if len(partial.bytes)-offset < media.MinChunkBytes || stage.GetForm(cut, track) != stage.FormSaved ||
-		!sub.hasPayloads() || !sub.covers(track, r.index) || sub.suspended.Contains(track) {
-		return
-	}
-	if sub.peer.isSelf() {
-		offset = 0
-	}
-	if sub.offerVideo(&item{
-		channel: sub.stream.name, track: track, index: r.index, itemType: itemPrefix,
-		cut: cut, epoch: partial.epoch, offset: uint64(offset), payload: partial.bytes[offset:],
-	}) {
-		if partial.sentSizes == nil {
-			partial.sentSizes = map[*subscriber]int{}
-		}
-		partial.sentSizes[sub] = len(partial.bytes)
+	// No fetch would be answered, and the parts that follow a dropped one cannot be decoded.
+	return func() {
+		sub.peer.videoDrops.onDrop()
+		sub.dropped.Or(uint32(media.TrackSet(0).With(track)))
 	}
 }
 
@@ -127,7 +114,7 @@ func (sub *subscriber) sendRange(track media.Track, lacking trackRange, end uint
 	isDecodable = true
 	for _, r := range sub.stream.window.rows.getRowsFrom(lacking.from) {
 		if r.index < end && sub.stream.isForwarded(r, track) && !lacking.skips(r.index) && (isDecodable || r.startsWithKeyframe(track)) {
-			isDecodable = sub.sendSlot(itemPart, r, track, flagBackfill)
+			isDecodable = sub.sendPart(r, track, flagBackfill)
 		}
 	}
 	return isDecodable

@@ -332,14 +332,33 @@ func (h *Hub) reportInvalid(origin string, err error) {
 }
 
 // OnChunk implements replica.Observer for TierReplica.
-func (h *Hub) OnChunk(*media.Chunk) {}
+func (h *Hub) OnChunk(chunk *media.Chunk) {
+	if !chunk.IsImmediate {
+		return
+	}
+	s := h.ensureStream(chunk.Channel, h.Network.Now())
+	defer s.mutex.Unlock()
+	s.putChunk(chunk, false)
+	s.publishChunks(chunk.Track)
+}
 
 // OnChunksSaved implements replica.Observer for TierReplica.
 func (h *Hub) OnChunksSaved(*media.ChunkNotice) {}
 
-// OnPrefix implements replica.Observer for TierReplica.
-func (h *Hub) OnPrefix(key media.PartKey, epoch uint64, prefix []byte) {
-	h.updateRow(key, func(s *stream, r *row) { s.putPrefix(r, key.Track, epoch, prefix) })
+// GetChunkDemand implements replica.Observer for TierReplica. It returns the tracks that a subscriber
+// takes in chunks, or did within returnDelay, so that a change of route does not interrupt them at the origin.
+func (h *Hub) GetChunkDemand(channel string) (tracks media.TrackSet) {
+	s := h.lockStream([]byte(channel), h.Network.Now())
+	if s == nil {
+		return 0
+	}
+	defer s.mutex.Unlock()
+	for track, streamedAt := range s.need.streamedAt {
+		if s.need.streamed.Contains(media.Track(track)) || s.now.Sub(streamedAt) < returnDelay {
+			tracks = tracks.With(media.Track(track))
+		}
+	}
+	return tracks
 }
 
 // OnPart implements replica.Observer for TierReplica.

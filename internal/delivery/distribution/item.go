@@ -3,9 +3,11 @@ package distribution
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
@@ -13,7 +15,7 @@ import (
 // formatVersion is the first byte of every message.
 const formatVersion = 4
 
-// maxPartBytes limits the size of a part that arrives in chunks.
+// maxPartBytes limits the size of a part that does not arrive in one item.
 const maxPartBytes = 32 << 20
 
 // itemType is the type of an item.
@@ -22,7 +24,7 @@ type itemType uint8
 const (
 	// itemPart carries a payload from offset to its end.
 	itemPart itemType = iota
-	// itemPrefix carries a chunk of a video part that is still open.
+	// itemPrefix carries a piece of a video part that is still open. Only release 65ef63e sends it.
 	itemPrefix
 	// itemNotice is a save notice without a payload.
 	itemNotice
@@ -32,6 +34,10 @@ const (
 	itemRedirect
 	// itemStatus concerns all channels.
 	itemStatus
+	// itemChunk carries a media.Chunk. It and the following types go only to a subscriber that has asked for chunks.
+	itemChunk
+	// itemRebuild carries a part without its last offset bytes, which the receiver has been sent in chunks.
+	itemRebuild
 
 	itemTypeCount
 )
@@ -55,6 +61,8 @@ const (
 	flagImpaired
 	// flagLeaseLost is the status that rejects the lease whose id is in index.
 	flagLeaseLost
+	// flagContinued marks a chunk that another one of its track follows in the message.
+	flagContinued
 )
 
 // item is one unit of what travels downstream.
@@ -69,6 +77,9 @@ type item struct {
 	// hash is that of the saved form, whichever form the payload is in.
 	hash, epoch, offset uint64
 	payload             []byte
+	// chunk is set for itemChunk, which has no other fields but flags and payload, and frames for itemRebuild.
+	chunk  *media.Chunk
+	frames *partFrames
 
 	// The following fields are set on media.TrackIndex, except that a playlist
 	// has its FirstIndex in oldest.
@@ -90,6 +101,16 @@ type item struct {
 
 func (i *item) has(flag itemFlags) bool { return i.flags&flag != 0 }
 
+func (i *item) isPart() bool { return i.itemType == itemPart || i.itemType == itemRebuild }
+
+// getForm returns the form of a part's payload. Chunks are not packaged, so neither is a part that is rebuilt from them.
+func (i *item) getForm() stage.Form {
+	if i.itemType == itemRebuild {
+		return stage.GetForm(min(i.cut, plan.CutAfterAudio), i.track)
+	}
+	return stage.GetForm(i.cut, i.track)
+}
+
 func (i *item) hasPosition() bool { return i.track == media.TrackIndex || i.itemType == itemPlaylist }
 
 // newItemHeader starts a message of items, with the low 32 bits of now in microseconds.
@@ -105,12 +126,21 @@ func (i *item) appendTo(header []byte) []byte {
 func (i *item) appendWithoutPayload(header []byte) []byte { return append(i.appendFields(header), 0) }
 
 func (i *item) appendFields(header []byte) []byte {
-	header = wire.AppendBytes(append(header, byte(i.itemType), byte(i.flags), byte(i.cut), byte(i.track)), i.channel)
+	if header = append(header, byte(i.itemType), byte(i.flags)); i.itemType == itemChunk {
+		return i.chunk.AppendHeader(header)
+	}
+	header = wire.AppendBytes(append(header, byte(i.cut), byte(i.track)), i.channel)
 	header = binary.BigEndian.AppendUint64(binary.AppendUvarint(header, i.index), i.hash)
 	header = binary.AppendUvarint(binary.AppendUvarint(header, i.epoch), i.offset)
 	if i.hasPosition() {
 		header = binary.AppendVarint(header, int64(i.index-i.oldest))
 		header = append(binary.AppendVarint(header, int64(i.index-i.newest)), byte(i.shed), byte(i.resuming), byte(i.withdrawn))
+	}
+	if part := i.frames; i.itemType == itemRebuild {
+		for _, value := range [...]uint64{part.session, part.FirstFrame, uint64(part.FrameCount), uint64(part.size)} {
+			header = binary.AppendUvarint(header, value)
+		}
+		header = binary.BigEndian.AppendUint64(binary.AppendVarint(binary.AppendVarint(header, part.StartTicks), part.DurationTicks), part.hash)
 	}
 	return header
 }
@@ -130,6 +160,9 @@ func decodeItems(header, payload []byte, now time.Time, onItem func(*item)) erro
 		if decoded.size, decoded.delay = start-reader.Len(), delay; reader.Len() == 0 && len(payload) > 0 {
 			decoded.payload, decoded.size = payload, decoded.size+len(payload)
 		}
+		if decoded.chunk != nil {
+			decoded.chunk.Payload = decoded.payload
+		}
 		if reader.Err() == nil {
 			onItem(&decoded)
 		}
@@ -141,23 +174,27 @@ func decodeItems(header, payload []byte, now time.Time, onItem func(*item)) erro
 }
 
 func readItem(reader *wire.Reader) item {
-	decoded := item{
-		itemType: itemType(readBelow(reader, "item type", uint8(itemTypeCount))),
-		flags:    itemFlags(reader.ReadUint8()),
-		cut:      readCut(reader),
-		track:    media.Track(readBelow(reader, "track", uint8(media.TrackCount))),
-		channel:  reader.ReadBytes(),
-		index:    reader.ReadUvarint(),
-		hash:     reader.ReadUint64(),
-		epoch:    reader.ReadUvarint(),
-		offset:   reader.ReadUvarint(),
+	decoded := item{itemType: itemType(readBelow(reader, "item type", uint8(itemTypeCount))), flags: itemFlags(reader.ReadUint8())}
+	if decoded.itemType == itemChunk {
+		decoded.chunk, decoded.payload = media.ReadChunkHeader(reader), reader.ReadBytes()
+		decoded.channel, decoded.track = []byte(decoded.chunk.Channel), decoded.chunk.Track
+		return decoded
 	}
+	decoded.cut, decoded.track, decoded.channel = readCut(reader), media.ReadTrack(reader), reader.ReadBytes()
+	decoded.index, decoded.hash, decoded.epoch, decoded.offset = reader.ReadUvarint(), reader.ReadUint64(), reader.ReadUvarint(), reader.ReadUvarint()
 	if decoded.hasPosition() {
 		decoded.oldest = decoded.index - uint64(reader.ReadVarint())
 		decoded.newest = decoded.index - uint64(reader.ReadVarint())
 		for _, tracks := range [...]*media.TrackSet{&decoded.shed, &decoded.resuming, &decoded.withdrawn} {
 			*tracks = media.TrackSet(reader.ReadUint8())
 		}
+	}
+	if decoded.itemType == itemRebuild {
+		part := &partFrames{epoch: decoded.epoch, session: reader.ReadUvarint()}
+		part.Track, part.FirstFrame = getFrameTrack(decoded.track), reader.ReadUvarint()
+		part.FrameCount, part.size = int(reader.ReadUvarint()&math.MaxInt32), int(reader.ReadUvarint()&math.MaxInt32)
+		part.StartTicks, part.DurationTicks, part.hash = reader.ReadVarint(), reader.ReadVarint(), reader.ReadUint64()
+		decoded.frames = part
 	}
 	if decoded.payload = reader.ReadBytes(); decoded.offset > maxPartBytes {
 		reader.Fail(fmt.Errorf("offset %d exceeds %d", decoded.offset, maxPartBytes))

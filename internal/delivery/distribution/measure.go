@@ -21,6 +21,9 @@ type measurements struct {
 	stageTimes                              stage.Times
 	receivedBytes, duplicateBytes           int64
 	uplink, savedAge, readyAge, playlistAge plan.Delay
+	// chunkAge starts at the capture of a chunk's first frame.
+	chunkAge    plan.Delay
+	rebuildTime time.Duration
 }
 
 func (m *meter) getAge(entry *media.IndexEntry) time.Duration {
@@ -29,9 +32,20 @@ func (m *meter) getAge(entry *media.IndexEntry) time.Duration {
 
 func (m *meter) measureArrival(received *item, isFromPrimary bool) {
 	m.receivedBytes += int64(received.size)
-	if isFromPrimary && received.itemType == itemPart && !received.has(flagBackfill) {
+	endsChunks := received.itemType == itemChunk && !received.has(flagContinued)
+	if endsChunks {
+		m.stream.hub.metrics.receivedChunks.Inc()
+	}
+	if isFromPrimary && (endsChunks || received.isPart() && !received.has(flagBackfill)) {
 		m.stream.hub.metrics.observeLinkDelay(received.track, received.delay)
 	}
+}
+
+// measureChunk records the release of a chunk to the Sink.
+func (m *meter) measureChunk(chunk *media.Chunk) {
+	age, metrics := max(m.stream.now.Sub(chunk.CaptureTime), 0), m.stream.hub.metrics
+	m.chunkAge.Observe(age)
+	selectObserver(chunk.Track, metrics.audioChunkAge, metrics.videoChunkAge).Observe(age.Seconds())
 }
 
 func (m *meter) measureDuplicate(size int) {
@@ -97,11 +111,12 @@ func (m *meter) addToReport(report *plan.ChannelReport) {
 	for stageIndex, duration := range m.stageTimes {
 		s.hub.metrics.stageSeconds[stageIndex].Add(duration.Seconds())
 	}
+	s.hub.metrics.rebuildSeconds.Add(m.rebuildTime.Seconds())
 	if s.hub.Tier == TierRelay {
 		report.SavedAge, report.RelayAge = m.savedAge, m.readyAge
 		return
 	}
-	report.ReadyAge, report.PlaylistAge = m.readyAge, m.playlistAge
+	report.ReadyAge, report.PlaylistAge, report.ChunkAge = m.readyAge, m.playlistAge, m.chunkAge
 	if s.route.isFedByRelay() {
 		report.Upstream, report.Active, report.Moving = s.route.primary.name, s.placement.active, s.placement.moveIndex != 0
 		report.BackhaulBytes, report.MoveBytes = m.receivedBytes, m.duplicateBytes

@@ -11,7 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect", "status"}
+var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect", "status", "chunk", "rebuild"}
 
 type metrics struct {
 	streams                  prometheus.Gauge
@@ -21,7 +21,9 @@ type metrics struct {
 
 	duplicateBytes, fetches, deniedFetches, skippedEntries, shedRenditions, moves, invalid prometheus.Counter
 
-	audioAge, videoAge, audioLinkDelay, videoLinkDelay prometheus.Observer
+	receivedChunks, rebuiltParts, mismatchedParts, rebuildSeconds prometheus.Counter
+
+	audioAge, videoAge, audioChunkAge, videoChunkAge, audioLinkDelay, videoLinkDelay prometheus.Observer
 
 	invalidLog rate.Sometimes
 }
@@ -46,21 +48,26 @@ func newMetrics(registerer prometheus.Registerer, tier Tier) (*metrics, error) {
 		return histograms.WithLabelValues("audio"), histograms.WithLabelValues("video")
 	}
 	m := &metrics{
-		streams:        prometheus.NewGauge(prometheus.GaugeOpts{Name: prefix + "channels", Help: "Channels that the tier holds.", ConstLabels: labels}),
-		routeChanges:   newCounters("route_changes_total", "Changes of a channel's upstream node.", "reason"),
-		probes:         newCounters("route_trials_total", "Second subscriptions that tested another upstream node.", "reason"),
-		duplicateBytes: newCounter("duplicate_bytes_total", "Payload bytes that were already held on arrival."),
-		fetches:        newCounter("fetches_total", "Requests for a part that was overdue."),
-		deniedFetches:  newCounter("denied_fetches_total", "Video fetches that the link had no capacity to answer."),
-		skippedEntries: newCounter("skipped_entries_total", "Index entries that were skipped because no node supplied them in time."),
-		shedRenditions: newCounter("shed_renditions_total", "Times that a demanded rendition was shed from a congested link."),
-		moves:          newCounter("moves_total", "Completed changes of a channel's placement."),
-		invalid:        newCounter("invalid_total", "Messages and parts that could not be processed."),
-		invalidLog:     rate.Sometimes{Interval: 10 * time.Second},
+		streams:         prometheus.NewGauge(prometheus.GaugeOpts{Name: prefix + "channels", Help: "Channels that the tier holds.", ConstLabels: labels}),
+		routeChanges:    newCounters("route_changes_total", "Changes of a channel's upstream node.", "reason"),
+		probes:          newCounters("route_trials_total", "Second subscriptions that tested another upstream node.", "reason"),
+		duplicateBytes:  newCounter("duplicate_bytes_total", "Payload bytes that were already held on arrival."),
+		fetches:         newCounter("fetches_total", "Requests for a part that was overdue."),
+		deniedFetches:   newCounter("denied_fetches_total", "Video fetches that the link had no capacity to answer."),
+		skippedEntries:  newCounter("skipped_entries_total", "Index entries that were skipped because no node supplied them in time."),
+		shedRenditions:  newCounter("shed_renditions_total", "Times that a demanded rendition was shed from a congested link."),
+		moves:           newCounter("moves_total", "Completed changes of a channel's placement."),
+		invalid:         newCounter("invalid_total", "Messages and parts that could not be processed."),
+		receivedChunks:  newCounter("received_chunk_messages_total", "Messages with chunks. Each costs this tier one wake-up, and an edge one write for each viewer."),
+		rebuiltParts:    newCounter("rebuilt_parts_total", "Parts whose frames arrived in chunks, and not a second time."),
+		mismatchedParts: newCounter("mismatched_parts_total", "Parts that were fetched because their chunks did not give the saved bytes."),
+		rebuildSeconds:  newCounter("rebuild_seconds_total", "Processing time of rebuilding parts from chunks."),
+		invalidLog:      rate.Sometimes{Interval: 10 * time.Second},
 	}
 	register(m.streams)
 	m.audioAge, m.videoAge = newHistograms("age_seconds", "Time from the capture of a live part's end until it is here and saved.")
-	m.audioLinkDelay, m.videoLinkDelay = newHistograms("link_delay_seconds", "Time that a live part took from the upstream node.")
+	m.audioChunkAge, m.videoChunkAge = newHistograms("chunk_age_seconds", "Time from the capture of a chunk's first frame until an edge releases it.")
+	m.audioLinkDelay, m.videoLinkDelay = newHistograms("link_delay_seconds", "Time that a live part or a chunk took from the upstream node.")
 	sent := newCounters("sent_bytes_total", "Bytes sent downstream.", "type")
 	received := newCounters("received_bytes_total", "Bytes received from upstream.", "type")
 	for itemType, name := range itemTypeNames {

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
@@ -11,6 +12,9 @@ import (
 type need struct {
 	stream              *stream
 	demanded, playlists media.TrackSet
+	// streamed are the tracks whose chunks are needed. streamedAt has the time at which each other one last was.
+	streamed   media.TrackSet
+	streamedAt [media.TrackCount]time.Time
 	// mode is the highest of the subscribers', or modeFull with a Sink. isWatched
 	// is set with a Sink, or a subscriber in bandLive.
 	mode        mode
@@ -35,10 +39,13 @@ type need struct {
 // update recomputes the union of all demands.
 func (n *need) update() {
 	s := n.stream
+	for track := range n.streamed.All() {
+		n.streamedAt[track] = s.now
+	}
 	n.demanded, n.playlists, n.isWatched, n.viewerCount, n.maxDepth = 0, 0, false, 0, maxSiteDepth
-	n.mode, n.indexFrom = modeProbe, 0
+	n.mode, n.indexFrom, n.streamed = modeProbe, 0, 0
 	if d := s.delivery; d != nil {
-		n.mode = modeFull
+		n.mode, n.streamed = modeFull, d.demand.Streamed
 		n.demanded, n.playlists, n.isWatched, n.viewerCount = d.demand.Tracks|d.retained, d.demand.Playlists, true, d.demand.ViewerCount
 	}
 	for _, sub := range s.subscribers {
@@ -46,6 +53,7 @@ func (n *need) update() {
 		if sub.hasPayloads() {
 			n.demanded |= sub.demanded
 			n.playlists |= sub.playlists
+			n.streamed |= sub.streamed
 			n.isWatched = n.isWatched || sub.getLiveBand() == bandLive
 			if from := sub.ranges[media.TrackIndex].from; from != 0 {
 				n.indexFrom = min(cmp.Or(n.indexFrom, from), from)

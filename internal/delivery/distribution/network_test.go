@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
@@ -63,6 +64,10 @@ type simulatedLink struct {
 	// audioBytes and redundantBytes count transport.Audio and transport.RedundantAudio.
 	audioBytes, redundantBytes, controlBytes int
 	itemCounts                               [itemTypeCount]int
+	// payloadBytes counts the payloads of parts and chunks by the item's track.
+	payloadBytes [media.TrackCount]int
+	// intercept, if set, gets each message of items with its last item, and returns true to take it off the link.
+	intercept func(transport.Message, item) bool
 }
 
 type linkDemand struct {
@@ -234,7 +239,16 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 		return true
 	}
 	if message.Kind == replicaKinds.item || message.Kind == relayKinds.item {
-		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent *item) { link.itemCounts[sent.itemType]++ })
+		var last item
+		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent *item) {
+			if link.itemCounts[sent.itemType]++; sent.isPart() || sent.itemType == itemChunk {
+				link.payloadBytes[sent.track] += len(sent.payload)
+			}
+			last = *sent
+		})
+		if link.intercept != nil && link.intercept(message, last) {
+			return true
+		}
 	}
 	arrival := time.Now().Add(max(link.delay, time.Until(link.pausedUntil)))
 	deliver := func() {

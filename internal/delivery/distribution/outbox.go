@@ -114,17 +114,23 @@ func (p *peer) flush() {
 	}
 }
 
-// offerVideo passes a video item to the link at once, and reports whether the link has accepted it.
+func newVideoMessage(priority videoPriority, now time.Time) transport.Message {
+	return transport.Message{Class: transport.Video, ShedRank: priority.rank, ShedKey: priority.key, Deadline: now.Add(videoLifetime)}
+}
+
+// offerVideo is offerItems for one item of a video part.
 func (p *peer) offerVideo(outgoing *item, priority videoPriority, onDrop func(), now time.Time) bool {
-	message := transport.Message{
-		Kind: p.hub.Tier.getDownstreamKinds().item, Class: transport.Video, ShedRank: priority.rank, ShedKey: priority.key,
-		Header: outgoing.appendWithoutPayload(newItemHeader(now, 48+len(outgoing.channel))), Payload: outgoing.payload,
-		Deadline: now.Add(videoLifetime), OnDrop: onDrop,
-	}
-	if !p.hub.Network.Offer(p.name, message) {
+	message := newVideoMessage(priority, now)
+	message.Header, message.Payload, message.OnDrop = outgoing.appendWithoutPayload(newItemHeader(now, 96+len(outgoing.channel))), outgoing.payload, onDrop
+	return p.offerItems(message, outgoing.itemType)
+}
+
+// offerItems passes a message with items of itemType to the link at once, and reports whether the link has accepted it.
+func (p *peer) offerItems(message transport.Message, itemType itemType) bool {
+	if message.Kind = p.hub.Tier.getDownstreamKinds().item; !p.hub.Network.Offer(p.name, message) {
 		p.videoDrops.onDrop()
 		return false
 	}
-	p.hub.metrics.sentBytes[outgoing.itemType].Add(float64(len(message.Header) + len(message.Payload)))
+	p.hub.metrics.sentBytes[itemType].Add(float64(len(message.Header) + len(message.Payload)))
 	return true
 }

@@ -72,6 +72,8 @@ type verdict struct {
 	// usualRTT follows an increase far more slowly than MinRTT does.
 	usualRTT time.Duration
 	queuedAt time.Time
+	// shedLiveVideoAt is when shedsLiveVideo last held.
+	shedLiveVideoAt time.Time
 	// isDraining, isIsolated and isImpaired are the peer's own reports.
 	isDraining, isIsolated, isImpaired bool
 	// watchedAt is when polling began. The last failure lasted from failedFrom to failedUntil.
@@ -162,6 +164,9 @@ func (p *peer) evaluateHealth(now time.Time) {
 	next.isDraining, next.isIsolated, next.isImpaired = p.status&flagDraining != 0, p.status&flagIsolated != 0, p.status&flagImpaired != 0
 	if next.usualRTT = min(cmp.Or(next.usualRTT, next.RTT)+roundTripDrift, next.RTT); next.RTT > next.usualRTT+queueThreshold {
 		next.queuedAt = now
+	}
+	if !p.isSelf() && next.shedsLiveVideo() {
+		next.shedLiveVideoAt = now
 	}
 	next.peakQueue = max(next.RTT-next.MinRTT, next.peakQueue-next.peakQueue/(time.Second/TickInterval))
 	if lateStreamDivisor*p.lateCount.Load() <= p.primaryCount.Load() || p.hub.isBacklogged.Load() {

@@ -171,7 +171,7 @@ func (t *probe) getMode() mode {
 }
 
 func (t *probe) observeItem(r *row, received *item) {
-	if received.itemType == itemPart && !received.has(flagBackfill) && r.index+livePartCount/2 >= t.route.stream.window.next {
+	if received.isPart() && !received.has(flagBackfill) && r.index+livePartCount/2 >= t.route.stream.window.next {
 		t.partCounts[received.track]++
 	}
 }

@@ -2,7 +2,6 @@ package distribution
 
 import (
 	"github.com/sobel-market/livedge/internal/control/plan"
-	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 )
@@ -24,12 +23,6 @@ func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 		for _, sub := range s.subscribers {
 			sub.forwardSlot(r, track, isNewPart || !s.sendsEarly(track))
 		}
-	}
-}
-
-func (s *stream) publishPrefix(r *row, track media.Track) {
-	for _, sub := range s.subscribers {
-		sub.forwardPrefix(r, track)
 	}
 }
 
@@ -65,7 +58,7 @@ func (s *stream) publishPlaylists(r *row) {
 	}
 }
 
-// newItem returns the item for a slot, with its payload if itemType is itemPart.
+// newItem returns the item for a slot, with the payload of an itemPart or of an index record.
 func (s *stream) newItem(itemType itemType, r *row, track media.Track, cut plan.Cut) (result item, isValid bool) {
 	current := r.slots[track]
 	result = item{
@@ -78,9 +71,13 @@ func (s *stream) newItem(itemType itemType, r *row, track media.Track, cut plan.
 	if current.isBackfill {
 		result.flags |= flagBackfill
 	}
-	if itemType != itemPart {
+	if itemType == itemRebuild {
+		result.frames = current.frames
+	}
+	// A video part has nothing but its frames.
+	if itemType == itemNotice || itemType == itemRebuild && track.IsVideo() {
 		return result, true
 	}
-	result.payload, isValid = s.encodePart(r, track, stage.GetForm(cut, track))
+	result.payload, isValid = s.encodePart(r, track, result.getForm())
 	return result, isValid
 }

@@ -85,6 +85,7 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 		for track := range allTracks.All() {
 			require.Empty(s.t, v.listMissing(track, first, h.newest.Load()-1), "viewer %d, %s", position, track)
 			require.LessOrEqual(s.t, v.getMaxAge(track, first), directDelay+2*regionDelay, "viewer %d, %s", position, track)
+			v.requireStreamed(track, first, h.newest.Load()-1, chunkDelay+2*regionDelay)
 		}
 	}
 	for name, hub := range s.hubs[TierEdge] {

@@ -1,9 +1,6 @@
 package distribution
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -16,6 +13,11 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	isPrimary := src != nil && src == s.route.primary
 	s.meter.measureArrival(received, isPrimary)
 	switch {
+	case received.itemType == itemChunk:
+		if s.putChunk(received.chunk, received.has(flagSaved)); !received.has(flagContinued) {
+			s.publishChunks(received.track)
+		}
+		return
 	case received.itemType == itemRedirect:
 		s.route.setParent(string(received.payload))
 		return
@@ -29,6 +31,7 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	case !received.track.IsVideo():
 		return
 	}
+	s.epoch = max(s.epoch, received.epoch)
 	r := s.window.ensureRow(received.index, s.now)
 	if r == nil {
 		return
@@ -50,14 +53,15 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	switch {
 	case received.itemType == itemNotice:
 		s.settleSlot(r, received.track, false)
+		s.repair.fetchMismatch(r, received.track)
 	case received.itemType == itemPart && received.offset == 0:
 		s.putPart(r, received)
-	case received.offset == 0 && received.track.IsVideo() && from.isSelf():
-		s.putPrefix(r, received.track, received.epoch, received.payload)
+	case received.itemType == itemRebuild:
+		s.rebuildPart(r, received)
 	case received.track.IsVideo():
-		s.putChunk(r, received)
+		s.putPiece(r, received)
 	}
-	current.isFromPrimary = current.isFromPrimary || isPrimary && received.itemType == itemPart
+	current.isFromPrimary = current.isFromPrimary || isPrimary && received.isPart()
 	if current.isFromPrimary && current.isSaved && r.index+2*livePartCount >= s.window.next {
 		s.repair.starved = s.repair.starved.Without(received.track)
 	}
@@ -94,52 +98,22 @@ func (s *stream) receivePosition(src *source, received *item) {
 	}
 }
 
-// putPrefix stores the whole start of an open part, without a copy.
-func (s *stream) putPrefix(r *row, track media.Track, epoch uint64, prefix []byte) {
-	if partial := r.ensureSlot(track).ensureAssembly(epoch); partial != nil && len(prefix) > len(partial.bytes) {
-		partial.bytes = slices.Clip(prefix)
-		s.publishPrefix(r, track)
-	}
-}
-
-func (s *stream) putChunk(r *row, received *item) {
-	current := r.slots[received.track]
-	partial := current.ensureAssembly(received.epoch)
-	if partial == nil {
-		s.settleSlot(r, received.track, false)
-		return
-	}
-	if previous := s.window.rows.findRow(r.index - 1); partial.bytes == nil && previous != nil && previous.slots[received.track] != nil {
-		partial.bytes = make([]byte, 0, previous.slots[received.track].size*9/8)
-	}
-	partial.addChunk(int(received.offset), received.payload)
-	if received.itemType == itemPart {
-		partial.last, partial.size = new(*received), int(received.offset)+len(received.payload)
-	}
-	switch {
-	case partial.last == nil || len(partial.bytes) < partial.size:
-		s.publishPrefix(r, received.track)
-	case media.HashPayload(partial.bytes) == partial.last.hash:
-		partial.last.payload = partial.bytes
-		s.putPart(r, partial.last)
-	default:
-		current.prefix = nil
-		s.hub.reportInvalid(s.channel, fmt.Errorf("chunks of part %d of %s do not match its hash", toMediaIndex(r.index), received.track))
-	}
-}
-
 // putPart stores a whole payload.
 func (s *stream) putPart(r *row, received *item) {
 	current := r.ensureSlot(received.track)
 	isNew := current.accepts(received.hash, received.epoch)
 	if isNew {
-		part, err := stage.NewPart(received.track, toMediaIndex(r.index), stage.GetForm(received.cut, received.track), received.payload)
+		part, err := stage.NewPart(received.track, toMediaIndex(r.index), received.getForm(), received.payload)
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 			return
 		}
 		current.part, current.hash, current.epoch = part, received.hash, received.epoch
 		current.size, current.isBackfill = len(received.payload), received.has(flagBackfill)
+		current.incomplete, current.hasMismatch, current.prefix, s.epoch = nil, false, nil, max(s.epoch, received.epoch)
+		if current.frames = s.findFrames(r, received); current.frames != nil {
+			s.chunks[current.frames.Track].observePart(r.index, current.frames)
+		}
 		s.window.addHeldBytes(r, current.size)
 		s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
 	} else {
@@ -155,12 +129,12 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	if !isNewPart && !isNewlySaved {
 		return
 	}
-	current.isSaved = isNewlySaved
+	if current.isSaved = isNewlySaved; isNewlySaved && current.frames != nil {
+		// Subscribers that were sent these chunks rebuild the part, so they stay until it is published.
+		defer s.chunks[current.frames.Track].removePart(current.frames)
+	}
 	if track != media.TrackIndex {
 		s.publishSlot(r, track, isNewPart)
-		if s.isForwarded(r, track) {
-			current.prefix = nil
-		}
 		if current.isSaved && r.entry != nil {
 			s.meter.measureReady(r, track)
 		}

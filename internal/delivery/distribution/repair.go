@@ -176,12 +176,29 @@ func (p *repair) fetchIfDue(r *row, track media.Track) {
 	if isFirstCall || missing.fetchCount > maxFetchCount {
 		return
 	}
+	p.sendFetch(r, track)
+}
+
+// fetchMismatch asks for a saved part at once if its chunks gave other bytes. No further item would bring it.
+func (p *repair) fetchMismatch(r *row, track media.Track) {
+	if missing := r.slots[track]; missing.hasMismatch && missing.hasNotice && missing.fetchCount == 0 && p.stream.route.primary != nil {
+		missing.fetchCount++
+		p.sendFetch(r, track)
+	}
+}
+
+func (p *repair) sendFetch(r *row, track media.Track) {
+	s, missing := p.stream, r.slots[track]
 	holder, cut := p.selectHolder(missing)
 	if !s.hub.Config.Testing.IsDisabled("retry_budget") && (!p.mayFetch(holder, track, missing) || !holder.fetchLimiter.AllowN(s.now, 1)) {
 		return
 	}
 	s.hub.metrics.fetches.Inc()
-	holder.queueRequest(&fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash}, s.now)
+	outgoing := &fetch{PartKey: media.PartKey{Channel: s.channel, Track: track, Index: r.index}, cut: cut, heldHash: missing.hash}
+	if missing.hasMismatch {
+		outgoing.heldHash = mismatchHash
+	}
+	holder.queueRequest(outgoing, s.now)
 }
 
 // mayFetch reports whether holder and the link from it have capacity for the answer.
@@ -231,7 +248,7 @@ func (s *stream) answerFetch(p *peer, f *fetch) {
 	if isVideo {
 		drops = &p.videoDrops
 	}
-	if itemType == itemPart && !drops.isRecent(s.now) && s.hasSent(p, f) {
+	if itemType == itemPart && f.heldHash != mismatchHash && !drops.isRecent(s.now) && s.hasSent(p, f) {
 		return // The link is still repairing the part, and a second copy would arrive no sooner.
 	}
 	answer, isValid := s.newItem(itemType, r, f.Track, f.cut)

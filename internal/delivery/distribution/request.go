@@ -3,6 +3,7 @@ package distribution
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/delivery/stage"
@@ -54,6 +55,10 @@ type interest struct {
 	// media.TrackIndex at a segment start that the sender chooses.
 	joining   media.TrackSet
 	playlists media.TrackSet
+	// streamed are the tracks that travel in chunks: media.TrackAudio and any of demanded. The
+	// sender collects the chunks of each chunkLength, a whole number of milliseconds below 256.
+	streamed    media.TrackSet
+	chunkLength time.Duration
 }
 
 // trackRange names the parts of a track that a subscriber lacks.
@@ -84,9 +89,12 @@ type fetch struct {
 	media.PartKey
 	cut plan.Cut
 	// heldHash is that of the unsaved payload that the asker holds, or 0. If it
-	// is the saved one, a notice is the whole answer.
+	// is the saved one, a notice is the whole answer. It may also be mismatchHash.
 	heldHash uint64
 }
+
+// mismatchHash is the heldHash of an asker whose chunks of the part do not give its bytes.
+const mismatchHash = 1
 
 // A batch is formatVersion and a leasePosition, followed by records, each with one of these tags.
 const (
@@ -104,7 +112,9 @@ func (r *request) appendTo(batch []byte) []byte {
 	batch = wire.AppendBool(wire.AppendBytes(append(batch, tagRequest), r.channel), r.isDetour)
 	batch = append(batch, byte(r.mode), r.depth, byte(r.cut), byte(r.nextCut),
 		byte(r.demanded), byte(r.optional), byte(r.joining), byte(r.playlists))
-	batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.moveIndex), uint64(r.viewerCount))
+	// Release 65ef63e reads only the low 32 bits, and so sends whole parts.
+	audience := uint64(uint32(r.viewerCount)) | uint64(r.streamed)<<32 | uint64(uint8(r.chunkLength/time.Millisecond))<<40
+	batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.moveIndex), audience)
 	for track := range r.getTracks().All() {
 		batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.ranges[track].from), r.ranges[track].skip)
 	}
@@ -120,7 +130,10 @@ func readRequest(reader *wire.Reader) (r request) {
 	}
 	r.joining = media.TrackSet(reader.ReadUint8()) & r.getTracks()
 	r.playlists = media.TrackSet(reader.ReadUint8()).Without(media.TrackIndex)
-	r.moveIndex, r.viewerCount = reader.ReadUvarint(), int(uint32(reader.ReadUvarint()))
+	r.moveIndex = reader.ReadUvarint()
+	audience := reader.ReadUvarint()
+	r.viewerCount, r.chunkLength = int(uint32(audience)), time.Duration(uint8(audience>>40))*time.Millisecond
+	r.streamed = media.TrackSet(audience>>32) & r.demanded.With(media.TrackAudio)
 	for track := range r.getTracks().All() {
 		r.ranges[track] = trackRange{from: reader.ReadUvarint(), skip: reader.ReadUvarint()}
 	}

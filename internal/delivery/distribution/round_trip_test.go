@@ -35,6 +35,20 @@ func drawItem(t *rapid.T) item {
 		drawn.oldest, drawn.newest = drawValue[uint64](t), drawValue[uint64](t)
 		drawn.shed, drawn.resuming, drawn.withdrawn = drawValue[media.TrackSet](t), drawValue[media.TrackSet](t), drawValue[media.TrackSet](t)
 	}
+	switch drawn.itemType {
+	case itemChunk:
+		drawn.chunk = &media.Chunk{
+			Channel: string(drawn.channel), Track: drawn.track, Epoch: drawn.epoch, Index: drawn.index, FirstFrame: drawValue[uint64](t), FrameCount: 1,
+			Timescale: media.VideoTimescale, CaptureTime: time.UnixMicro(int64(drawValue[uint32](t))), Payload: drawn.payload,
+		}
+		return item{itemType: itemChunk, flags: drawn.flags, channel: drawn.channel, track: drawn.track, chunk: drawn.chunk, payload: drawn.payload}
+	case itemRebuild:
+		drawCount := rapid.IntRange(0, math.MaxInt32)
+		drawn.frames = &partFrames{epoch: drawn.epoch, session: drawValue[uint64](t), size: drawCount.Draw(t, "size"), hash: drawValue[uint64](t), TrackEntry: media.TrackEntry{
+			Track: getFrameTrack(drawn.track), FirstFrame: drawValue[uint64](t), FrameCount: drawCount.Draw(t, "frames"),
+			StartTicks: drawValue[int64](t), DurationTicks: drawValue[int64](t),
+		}}
+	}
 	return drawn
 }
 
@@ -72,6 +86,7 @@ func drawRequest(t *rapid.T) request {
 		cut: drawBelow(t, plan.Cut(plan.CutCount)), nextCut: drawBelow(t, plan.Cut(plan.CutCount)), playlists: drawValue[media.TrackSet](t).Without(media.TrackIndex),
 		demanded: drawValue[media.TrackSet](t) & stage.AllRenditions, optional: drawValue[media.TrackSet](t) & stage.AllRenditions,
 	}}
+	drawn.streamed, drawn.chunkLength = drawValue[media.TrackSet](t)&drawn.demanded.With(media.TrackAudio), time.Duration(drawValue[uint8](t))*time.Millisecond
 	drawn.joining = drawValue[media.TrackSet](t) & drawn.getTracks()
 	for track := range drawn.getTracks().All() {
 		drawn.ranges[track] = trackRange{from: drawValue[uint64](t), skip: drawValue[uint64](t)}

@@ -32,7 +32,12 @@ type slot struct {
 	isBackfill, isFromPrimary bool
 	// notifier is the peer that sent the notice, and so holds the part.
 	notifier *peer
-	prefix   *assembly
+	// frames is set if chunks can replace the frames of part.
+	frames *partFrames
+	// incomplete is an itemRebuild that waits for a chunk. hasMismatch is set if the chunks gave other bytes than the part's.
+	incomplete  *item
+	hasMismatch bool
+	prefix      *assembly
 
 	fetchCount int
 	fetchAt    time.Time
@@ -53,17 +58,6 @@ func (s *slot) accepts(hash, epoch uint64) bool {
 		return s.savedHash == hash
 	}
 	return s.part == nil || epoch >= s.epoch
-}
-
-// ensureAssembly returns the assembly for a chunk from epoch, or nil if the chunk is obsolete.
-func (s *slot) ensureAssembly(epoch uint64) *assembly {
-	if s.isSaved || s.part != nil && epoch <= s.epoch || s.prefix != nil && epoch < s.prefix.epoch {
-		return nil
-	}
-	if s.prefix == nil || s.prefix.epoch != epoch {
-		s.prefix = &assembly{epoch: epoch}
-	}
-	return s.prefix
 }
 
 // row holds the slots of one index.
@@ -165,33 +159,4 @@ func (w rowList) findRow(index uint64) *row {
 func (w rowList) getRowsFrom(index uint64) rowList {
 	position, _ := w.search(index)
 	return w[position:]
-}
-
-// assembly is a video part that arrives in chunks, in any order.
-type assembly struct {
-	epoch uint64
-	// bytes is the contiguous start of the part.
-	bytes   []byte
-	pending []chunk
-	// last is the item that ends the part, at size bytes.
-	last *item
-	size int
-	// sentSizes has the length of the prefix that each subscriber was sent.
-	sentSizes map[*subscriber]int
-}
-
-type chunk struct {
-	offset int
-	bytes  []byte
-}
-
-// addChunk merges a chunk, which may overlap others.
-func (a *assembly) addChunk(offset int, bytes []byte) {
-	a.pending = append(a.pending, chunk{offset, bytes})
-	slices.SortFunc(a.pending, func(x, y chunk) int { return cmp.Compare(x.offset, y.offset) })
-	for len(a.pending) > 0 && a.pending[0].offset <= len(a.bytes) {
-		next := a.pending[0]
-		a.bytes = append(a.bytes, next.bytes[min(len(a.bytes)-next.offset, len(next.bytes)):]...)
-		a.pending = a.pending[1:]
-	}
 }

@@ -30,7 +30,11 @@ import (
 const (
 	partDuration    = 200 * time.Millisecond
 	partsPerSegment = 5
-	testChannel     = "ch0"
+	// A part has chunksPerPart chunks of each track, with one video frame or two audio frames.
+	chunksPerPart = 5
+	chunkInterval = partDuration / chunksPerPart
+	testSession   = 7
+	testChannel   = "ch0"
 
 	topTrack, middleTrack, lowTrack = media.TrackVideo0, media.TrackVideo0 + 1, media.TrackVideo0 + 2
 )
@@ -38,7 +42,7 @@ const (
 var (
 	// replicaNames are the replicas of every channel. Region d has none.
 	replicaNames = []string{"a-0", "b-0", "c-0"}
-	partSizes    = map[media.Track]int{topTrack: 18_000, middleTrack: 2_000, lowTrack: 500}
+	partSizes    = map[media.Track]int{media.TrackAudio: 1_600, topTrack: 18_000, middleTrack: 2_000, lowTrack: 500}
 	allTracks    = newTrackSet(topTrack, middleTrack, lowTrack)
 )
 
@@ -56,11 +60,20 @@ type simulation struct {
 	directory *cluster.Directory
 	plan      atomic.Pointer[plan.Plan]
 	hubs      map[Tier]map[string]*Hub
+	// isStreamed makes every viewer take its tracks in chunks.
+	isStreamed bool
 }
 
 // simulate runs test in virtual time, with edgeCount nodes in the site of region b,
 // up to 3 of them in that of region d, and one in the others.
+// It does so once with viewers of whole parts, and once with viewers of chunks.
 func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
+	t.Parallel()
+	t.Run("parts", func(t *testing.T) { simulateForm(t, edgeCount, false, test) })
+	t.Run("chunks", func(t *testing.T) { simulateForm(t, edgeCount, true, test) })
+}
+
+func simulateForm(t *testing.T, edgeCount int, isStreamed bool, test func(*simulation)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var membership cluster.Membership
@@ -72,7 +85,7 @@ func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
 				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-edge-", number), Role: cluster.RoleEdge, Region: region, Site: region + "-edge"})
 			}
 		}
-		s := &simulation{t: t, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
+		s := &simulation{t: t, isStreamed: isStreamed, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Lets sleeping goroutines see the cancellation.
 		defer cancel()
@@ -191,14 +204,19 @@ type host struct {
 	editEntry atomic.Pointer[func(*media.IndexEntry)]
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
+	// editChunk, if set, changes each chunk before it is published.
+	editChunk atomic.Pointer[func(*media.Chunk)]
+	// epoch is that of term, the origin's position and the generation. Only the publishing goroutine uses them.
+	epoch uint64
+	term  [2]uint32
 }
 
 func (s *simulation) startHost(channel string) *host {
 	revision := s.directory.Revision() + 1
 	s.directory.Apply(cluster.Update{Revision: revision, Channels: []*cluster.Channel{
-		{ID: channel, Revision: revision, ReplicaSet: cluster.ReplicaSet{Replicas: replicaNames}},
+		{ID: channel, Revision: revision, ReplicaSet: cluster.ReplicaSet{Replicas: replicaNames, Generation: 100}},
 	}})
-	h := &host{simulation: s, channel: channel}
+	h := &host{simulation: s, channel: channel, epoch: 1}
 	go func() {
 		for index := media.FirstIndex(0); ; index++ {
 			if generation := h.generation.Load(); generation != media.GenerationOf(index) {
@@ -219,7 +237,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 func (h *host) publishPart(ctx context.Context, index uint64) bool {
-	record := &media.IndexRecord{Entry: *newEntry(index), OriginState: []byte("state"), Audio: newPayload(media.TrackAudio, index, 1600)}
+	record := &media.IndexRecord{Entry: *newEntry(index), OriginState: []byte("state"), Audio: newPayload(media.TrackAudio, index)}
 	record.Entry.CaptureTime = time.Now()
 	if editEntry := h.editEntry.Load(); editEntry != nil {
 		(*editEntry)(&record.Entry)
@@ -233,19 +251,25 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 		if h.channel != testChannel {
 			break
 		}
-		parts = append(parts, media.Part{PartKey: media.PartKey{Channel: h.channel, Track: track, Index: index}, Payload: newPayload(track, index, partSizes[track])})
+		parts = append(parts, media.Part{PartKey: media.PartKey{Channel: h.channel, Track: track, Index: index}, Payload: newPayload(track, index)})
 	}
-	if !sleep(ctx, partDuration/2) {
-		return false
+	var origin int
+	for number := range chunksPerPart {
+		if !sleep(ctx, time.Until(record.Entry.CaptureTime.Add(time.Duration(number+1)*chunkInterval-time.Millisecond))) {
+			return false
+		}
+		if number <= chunksPerPart/2 {
+			origin = int(h.origin.Load())
+		}
+		if term := [2]uint32{uint32(origin), media.GenerationOf(index)}; term != h.term {
+			h.term, h.epoch = term, h.epoch+1
+		}
+		for _, part := range parts {
+			h.publishChunk(ctx, origin, newChunk(&record.Entry, getFrameTrack(part.Track), number))
+		}
 	}
-	origin := int(h.origin.Load())
-	hubs, epoch := h.simulation.hubs[TierReplica], uint64(origin+1)
-	if h.channel == testChannel {
-		hubs[replicaNames[origin]].OnPrefix(parts[1].PartKey, epoch, parts[1].Payload[:media.MinChunkBytes])
-	}
-	if !sleep(ctx, partDuration/2) {
-		return false
-	}
+	time.Sleep(time.Millisecond)
+	hubs, epoch := h.simulation.hubs[TierReplica], h.epoch
 	if h.newest.Store(index); h.isStalled.Load() {
 		return true
 	}
@@ -286,16 +310,66 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	return true
 }
 
+// publishChunk passes chunk to the replicas that would get its part in time.
+func (h *host) publishChunk(ctx context.Context, origin int, chunk *media.Chunk) {
+	if chunk.Channel, chunk.Epoch = h.channel, h.epoch; !h.simulation.isStreamed || h.isStalled.Load() || h.burstInterval.Load() > 0 {
+		return
+	}
+	if editChunk := h.editChunk.Load(); editChunk != nil {
+		(*editChunk)(chunk)
+	}
+	for position, name := range replicaNames {
+		hub := h.simulation.hubs[TierReplica][name]
+		switch {
+		case position == origin:
+			hub.OnChunk(chunk)
+		case !h.simulation.getLinkSnapshot(replicaNames[origin], name).cutAt.IsZero():
+		case name == "b-0" && (h.missedCount.Load() > 0 || h.missesVideo.Load() && chunk.Track.IsVideo()):
+		default:
+			go func() {
+				if sleep(ctx, regionDelay) {
+					hub.OnChunk(chunk)
+				}
+			}()
+		}
+	}
+}
+
+// getFrameLayout returns the number of frames in a part of track, and the duration of each in ticks.
+func getFrameLayout(track media.Track) (frameCount uint64, frameTicks int64) {
+	if track == media.TrackAudio {
+		return 2 * chunksPerPart, media.AudioFrameSamples
+	}
+	return chunksPerPart, media.DurationToTicks(chunkInterval, media.VideoTimescale)
+}
+
+// newChunk returns a chunk of the part of entry. The last audio chunk ends with the first frame of the next part.
+func newChunk(entry *media.IndexEntry, track media.Track, number int) *media.Chunk {
+	trackEntry, _ := entry.FindTrack(track)
+	count := trackEntry.FrameCount / chunksPerPart
+	offset, frameTicks := number*count+count-1, trackEntry.DurationTicks/int64(trackEntry.FrameCount)
+	chunk := &media.Chunk{
+		Track: track, IsImmediate: true, Session: entry.Session, FirstFrame: trackEntry.FirstFrame + uint64(offset), FrameCount: count, Index: entry.Index,
+		Timescale: trackEntry.Timescale, StartTicks: trackEntry.StartTicks + int64(offset)*frameTicks, DurationTicks: int64(count) * frameTicks,
+		CaptureTime: entry.CaptureTime.Add(media.TicksToDuration(int64(offset)*frameTicks, trackEntry.Timescale)), Keyframe: true,
+	}
+	chunk.Payload = encodeFrames(track, entry.Index, chunk.FirstFrame, count)
+	return chunk
+}
+
 func newEntry(index uint64) *media.IndexEntry {
 	first := media.FirstIndex(media.GenerationOf(index))
 	count := index - first
 	entry := &media.IndexEntry{
 		Index: index, Segment: first + count/partsPerSegment, PartInSegment: int(count % partsPerSegment),
-		Start: time.Duration(count) * partDuration, Duration: partDuration,
+		Start: time.Duration(count) * partDuration, Duration: partDuration, Session: testSession + uint64(media.GenerationOf(index)),
 	}
 	for track := range allTracks.With(media.TrackAudio).All() {
+		frameCount, frameTicks := getFrameLayout(track)
+		partTicks := int64(frameCount) * frameTicks
 		entry.Tracks = append(entry.Tracks, media.TrackEntry{
-			Track: track, Timescale: 1000, StartTicks: int64(count) * 200, DurationTicks: 200, Present: true, Keyframe: entry.PartInSegment == 0,
+			Track: track, Timescale: uint32(partTicks * partsPerSegment), StartTicks: int64(count) * partTicks, DurationTicks: partTicks,
+			Present: true, Keyframe: entry.PartInSegment == 0, FirstFrame: count * frameCount, FrameCount: int(frameCount),
 		})
 		if entry.PartInSegment == 0 {
 			entry.Configs = append(entry.Configs, media.TrackConfig{Track: track, Data: []byte{0x11, 0x90}, Bitrate: partSizes[track] * 40})
@@ -304,17 +378,30 @@ func newEntry(index uint64) *media.IndexEntry {
 	return entry
 }
 
-func newPayload(track media.Track, index uint64, size int) []byte {
-	data := make([]byte, size)
-	copy(data, fmt.Sprint(track, index))
-	copy(data[size-32:], fmt.Sprint(track, index))
-	return media.Frame{DecodeTime: int64(uint32(index)) * 200, Duration: 200, Keyframe: true, Data: data}.AppendTo(nil)
+func newPayload(track media.Track, index uint64) []byte {
+	frameCount, _ := getFrameLayout(track)
+	return encodeFrames(track, index, uint64(uint32(index))*frameCount, int(frameCount))
+}
+
+// encodeFrames returns count frames from number first on, in the generation of index. Those of a part have about partSizes[track] bytes.
+func encodeFrames(track media.Track, index, first uint64, count int) (payload []byte) {
+	const headerSize = 8
+	frameCount, frameTicks := getFrameLayout(track)
+	for number := first; number < first+uint64(count); number++ {
+		data, text := make([]byte, partSizes[track]/int(frameCount)-headerSize), fmt.Sprint(track, media.GenerationOf(index), number)
+		copy(data, text)
+		copy(data[len(data)-32:], text)
+		payload = media.Frame{DecodeTime: int64(number) * frameTicks, Duration: frameTicks, Keyframe: true, Data: data}.AppendTo(payload)
+	}
+	return payload
 }
 
 // viewer is a Sink that checks every byte and the order of all calls.
 type viewer struct {
 	*Subscription
-	t *testing.T
+	t             *testing.T
+	isStreamed    bool
+	ignoresChunks atomic.Bool
 
 	mutex   sync.Mutex // guards the fields below
 	entries []*media.IndexEntry
@@ -325,10 +412,78 @@ type viewer struct {
 	maxPause    time.Duration
 	gapCount    int
 	lastEntryAt time.Time
+	// nextFrames has the frame that the next chunk of each track must start with.
+	nextFrames [media.TrackCount]uint64
+	// frameAges has the time from the capture of each frame that came in a chunk to its delivery.
+	frameAges map[frameKey]time.Duration
+}
+
+type frameKey struct {
+	track           media.Track
+	session, number uint64
+}
+
+func (v *viewer) SetDemand(demand Demand) {
+	if v.isStreamed {
+		demand.Streamed = demand.Tracks.With(media.TrackAudio)
+	}
+	v.Subscription.SetDemand(demand)
+}
+
+// observePart requires v.mutex.
+func (v *viewer) observePart(entry *media.IndexEntry, track media.Track) {
+	if trackEntry, _ := entry.FindTrack(track); entry.Session == v.entries[len(v.entries)-1].Session {
+		v.nextFrames[track] = max(v.nextFrames[track], trackEntry.EndFrame())
+	}
+}
+
+func (v *viewer) PutChunk(chunk *media.Chunk) {
+	if v.ignoresChunks.Load() {
+		return
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	assert.True(v.t, v.isStreamed, "chunk without demand")
+	assert.True(v.t, bytes.Equal(encodeFrames(chunk.Track, chunk.Index, chunk.FirstFrame, chunk.FrameCount), chunk.Payload), "bytes of %s/%d", chunk.Track, chunk.FirstFrame)
+	assert.Equal(v.t, v.entries[len(v.entries)-1].Session, chunk.Session)
+	assert.Equal(v.t, v.nextFrames[chunk.Track], chunk.FirstFrame, "first frame of a chunk of %s", chunk.Track)
+	v.nextFrames[chunk.Track] = chunk.EndFrame()
+	for number := chunk.FirstFrame; number < chunk.EndFrame(); number++ {
+		v.frameAges[frameKey{chunk.Track, chunk.Session, number}] = time.Since(chunk.CaptureTime)
+	}
+}
+
+// measureChunks returns the number of frames of the parts from first to last that did not come in a chunk, and the highest age of the others.
+func (v *viewer) measureChunks(track media.Track, first, last uint64) (missingCount int, maxAge time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index := first; index <= last; index++ {
+		entry := newEntry(index)
+		trackEntry, _ := entry.FindTrack(track)
+		for number := trackEntry.FirstFrame; number < trackEntry.EndFrame(); number++ {
+			age, found := v.frameAges[frameKey{track, entry.Session, number}]
+			if maxAge = max(maxAge, age); !found {
+				missingCount++
+			}
+		}
+	}
+	return missingCount, maxAge
+}
+
+// requireStreamed checks that a viewer of chunks got every frame of the parts from first to
+// last in one, for audio and track, at most transit after the origin had it.
+func (v *viewer) requireStreamed(track media.Track, first, last uint64, transit time.Duration) {
+	v.t.Helper()
+	for _, track := range []media.Track{media.TrackAudio, track} {
+		if missingCount, maxAge := v.measureChunks(track, first, last); v.isStreamed {
+			require.Zero(v.t, missingCount, "frames of %s that came only in their part", track)
+			require.LessOrEqual(v.t, maxAge, chunkInterval+transit, "age of a chunk of %s", track)
+		}
+	}
 }
 
 func (s *simulation) startViewer(node, channel string, demand Demand) *viewer {
-	v := &viewer{t: s.t, videoAges: map[media.Track]map[uint64]time.Duration{}, playlists: map[uint64]hls.Playlist{}}
+	v := &viewer{t: s.t, isStreamed: s.isStreamed, frameAges: map[frameKey]time.Duration{}, videoAges: map[media.Track]map[uint64]time.Duration{}, playlists: map[uint64]hls.Playlist{}}
 	for track := range allTracks.All() {
 		v.videoAges[track] = map[uint64]time.Duration{}
 	}
@@ -337,8 +492,8 @@ func (s *simulation) startViewer(node, channel string, demand Demand) *viewer {
 	return v
 }
 
-func (v *viewer) assertPart(track media.Track, index uint64, size int, actual []byte) {
-	expected, err := fmp4.EncodePart(index, newPayload(track, index, size))
+func (v *viewer) assertPart(track media.Track, index uint64, actual []byte) {
+	expected, err := fmp4.EncodePart(index, newPayload(track, index))
 	assert.NoError(v.t, err)
 	assert.True(v.t, bytes.Equal(expected, actual), "bytes of %s/%d", track, index)
 }
@@ -346,7 +501,7 @@ func (v *viewer) assertPart(track media.Track, index uint64, size int, actual []
 func (v *viewer) PutEntry(entry *media.IndexEntry, audio []byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.assertPart(media.TrackAudio, entry.Index, 1600, audio)
+	v.assertPart(media.TrackAudio, entry.Index, audio)
 	isStart := len(v.entries) == 0
 	if !isStart {
 		previous := v.entries[len(v.entries)-1].Index
@@ -357,18 +512,27 @@ func (v *viewer) PutEntry(entry *media.IndexEntry, audio []byte) {
 		v.maxPause = max(v.maxPause, time.Since(v.lastEntryAt))
 	}
 	assert.True(v.t, !isStart || entry.PartInSegment == 0, "entry %d starts a run inside a segment", entry.Index)
+	if len(v.entries) > 0 && v.entries[len(v.entries)-1].Session != entry.Session {
+		clear(v.nextFrames[:])
+	}
 	v.entries, v.lastEntryAt = append(v.entries, entry), time.Now()
+	for _, trackEntry := range entry.Tracks {
+		if trackEntry.Track == media.TrackAudio || !trackEntry.Present {
+			v.observePart(entry, trackEntry.Track)
+		}
+	}
 }
 
 func (v *viewer) PutVideo(track media.Track, index uint64, part []byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.assertPart(track, index, partSizes[track], part)
+	v.assertPart(track, index, part)
 	_, isDuplicate := v.videoAges[track][index]
 	assert.False(v.t, isDuplicate, "%s/%d is delivered twice", track, index)
 	position := slices.IndexFunc(v.entries, func(entry *media.IndexEntry) bool { return entry.Index == index })
 	if assert.GreaterOrEqual(v.t, position, 0, "%s/%d precedes its entry", track, index) {
 		v.videoAges[track][index] = time.Since(v.entries[position].CaptureTime) - partDuration
+		v.observePart(v.entries[position], track)
 	}
 }
 

@@ -86,6 +86,13 @@ func (src *source) getInterest() interest {
 	} else {
 		result.optional = 0
 	}
+	if assignment := s.placement.target; result.mode == modeFull && assignment.IsStreamed() {
+		result.streamed = s.need.streamed & result.demanded.With(media.TrackAudio)
+		// Chunks are collected once, before the backhaul, and stay together inside the site.
+		if result.streamed != 0 && src.depth == 0 {
+			result.chunkLength = assignment.GetChunkLength()
+		}
+	}
 	result.optional &^= result.demanded
 	if result.joining &= result.demanded | result.optional; s.window.next == 0 {
 		result.joining = result.joining.With(media.TrackIndex)

@@ -28,6 +28,13 @@ type stream struct {
 
 	window      window
 	subscribers []*subscriber
+	// epoch is the highest that the node has seen. The origin of any other is deposed.
+	epoch  uint64
+	chunks [media.TrackCount]chunkLog
+	// incompleteTracks may have a part that waits for a chunk.
+	incompleteTracks media.TrackSet
+	// recipientBits is the union of the subscribers' chunkFeed.bit.
+	recipientBits uint64
 	// delivery is nil without a Sink.
 	delivery  *delivery
 	need      need
@@ -60,6 +67,7 @@ func (s *stream) maintain() {
 	if s.now.Sub(s.window.releasedAt) > outageThreshold {
 		wakeAt = s.now.Add(stallTimeout)
 		s.window.evictRows(s.now)
+		s.removeExpiredChunks()
 		s.need.restartJoins()
 	}
 	s.wakeAt.Store(wakeAt.UnixNano())
@@ -94,6 +102,9 @@ func (s *stream) releaseRows() {
 			s.wakeAt.Store(s.now.Add(stallTimeout).UnixNano())
 		}
 		s.repair.blockedAt = time.Time{}
+		if r.entry.PartInSegment == 0 {
+			s.removeExpiredChunks()
+		}
 		s.publishPlaylists(r)
 		s.window.compactRecord(r.index-1, s.hub.Tier == TierEdge)
 		if s.hub.Tier != TierReplica {
@@ -106,6 +117,12 @@ func (s *stream) releaseRows() {
 		s.wake()
 	}
 	s.need.finishJoins()
+}
+
+func (s *stream) removeExpiredChunks() {
+	for track := range s.chunks {
+		s.chunks[track].removeExpired(s.now)
+	}
 }
 
 // jumpTo continues the stream at index, a segment start.

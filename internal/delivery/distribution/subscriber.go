@@ -46,6 +46,7 @@ type subscriber struct {
 	// dropped is the media.TrackSet of which a full link has dropped a live part
 	// since the last index record. The transport's goroutines add to it.
 	dropped atomic.Uint32
+	chunks  chunkFeed
 }
 
 // receiveRequest creates, updates or ends the subscription of p.
@@ -65,7 +66,14 @@ func (s *stream) receiveRequest(p *peer, next *request) {
 
 func (s *stream) removeSubscribers(shouldRemove func(*subscriber) bool) {
 	count := len(s.subscribers)
-	if s.subscribers = slices.DeleteFunc(s.subscribers, shouldRemove); len(s.subscribers) != count {
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool {
+		isRemoved := shouldRemove(sub)
+		if isRemoved {
+			sub.forgetChunks()
+		}
+		return isRemoved
+	})
+	if len(s.subscribers) != count {
 		s.need.update()
 	}
 }
@@ -88,6 +96,9 @@ func (sub *subscriber) update(next *request) {
 	}
 	for track := range (sub.demanded | sub.optional).All() {
 		sub.startVideoTrack(track, &previous)
+	}
+	for track := range sub.streamed.All() {
+		sub.forwardChunks(track)
 	}
 	if parent := sub.findOverflowParent(); parent != nil {
 		sub.peer.queueItem(&item{channel: s.name, itemType: itemRedirect, payload: []byte(parent.name)}, transport.Audio, s.now)

@@ -9,7 +9,7 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 )
 
-// Sink receives the saved media of one channel, each item once. Calls are
+// Sink receives the media of one channel, each item once. Calls are
 // serialized and must not block. They may call the methods of Subscription.
 type Sink interface {
 	// PutEntry is called in index order, with no gap unless the feed was cut
@@ -19,6 +19,12 @@ type Sink interface {
 	PutEntry(entry *media.IndexEntry, audio []byte)
 	// PutVideo delivers an fMP4 part after its entry, in any order.
 	PutVideo(track media.Track, index uint64, part []byte)
+	// PutChunk delivers frames of a track in Demand.Streamed before their part, not packaged. The
+	// release policy, the origin's epoch and the access version allow viewers to have them, and the
+	// last entry has their discontinuity sequence. Each frame is delivered at most once. The first one
+	// follows the previous chunk, or the track's newest part that is delivered or not present.
+	// Chunks can stop at any time, and every part is delivered whole all the same.
+	PutChunk(chunk *media.Chunk)
 	// PutPlaylist delivers the playlist that ends at index, right after that
 	// entry. It is not called for entries that were already old on arrival.
 	PutPlaylist(track media.Track, index uint64, playlist hls.Playlist)
@@ -29,6 +35,8 @@ type Demand struct {
 	// Tracks are the video tracks. A track that is added starts at the last
 	// keyframe that is at least 800 ms behind the newest entry.
 	Tracks media.TrackSet
+	// Streamed are the tracks that viewers take in chunks: media.TrackAudio and any of Tracks.
+	Streamed media.TrackSet
 	// Playlists are the tracks whose media playlists are needed.
 	Playlists media.TrackSet
 	// ViewerCount ranks the channel when a link must shed video.
@@ -64,6 +72,7 @@ func (h *Hub) Subscribe(channel string, sink Sink) *Subscription {
 // SetDemand replaces the demand.
 func (s *Subscription) SetDemand(demand Demand) {
 	demand.Tracks, demand.Playlists = demand.Tracks&stage.AllRenditions, demand.Playlists.Without(media.TrackIndex)
+	demand.Streamed &= demand.Tracks.With(media.TrackAudio)
 	s.update(func() bool {
 		for track := range (s.demand.Tracks &^ demand.Tracks).All() {
 			s.backfills[track] = 0

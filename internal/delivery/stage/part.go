@@ -65,6 +65,17 @@ func NewPart(track media.Track, index uint64, form Form, payload []byte) (*Part,
 // Entry returns the entry of an index record.
 func (p *Part) Entry() *media.IndexEntry { return &p.record.Entry }
 
+// GetFrames returns the encoded frames at the end of the payload, or nil if they are packaged.
+func (p *Part) GetFrames() []byte {
+	switch {
+	case p.record == nil:
+		return p.payloads[FormSaved]
+	case p.recordForm == FormPackaged:
+		return nil
+	}
+	return p.record.Audio
+}
+
 // Size returns the number of payload bytes that p holds.
 func (p *Part) Size() (size int) {
 	for _, payload := range p.payloads {

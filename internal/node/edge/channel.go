@@ -336,3 +336,6 @@ func (v *view) encodeStatus(state *status, available media.TrackSet, now time.Ti
 		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available,
 	}.AppendTo(nil)
 }
+
+// PutChunk implements feed.Sink.
+func (c *channel) PutChunk(*media.Chunk) {}

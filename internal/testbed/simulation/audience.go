@@ -63,6 +63,8 @@ func (a *audience) PutEntry(entry *media.IndexEntry, _ []byte) {
 
 func (a *audience) PutVideo(track media.Track, index uint64, _ []byte) { a.addPart(track, index) }
 
+func (a *audience) PutChunk(*media.Chunk) {}
+
 func (a *audience) PutPlaylist(media.Track, uint64, hls.Playlist) {}
 
 // findTracks returns the tracks that a viewer has of the part that is age old.

@@ -1,0 +1,62 @@
+package distribution
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// maxChunkLead is how far on the timeline a chunk may be ahead of the newest saved entry. It
+// stops an origin that is cut off from the other replicas, and so cannot learn that it is deposed.
+const maxChunkLead = time.Second
+
+// frameCursor is the first frame of a track that follows all that the Sink has received.
+type frameCursor struct {
+	session, frame uint64
+	// index is that of the newest part that has moved the cursor.
+	index uint64
+}
+
+// observePart moves the cursor past a part of entry that the Sink has received, or will never receive.
+func (c *frameCursor) observePart(entry *media.IndexEntry, trackEntry media.TrackEntry) {
+	if entry.Index < c.index {
+		return
+	}
+	if entry.Session != c.session {
+		c.session, c.frame = entry.Session, 0
+	}
+	c.frame, c.index = max(c.frame, trackEntry.EndFrame()), entry.Index
+}
+
+// deliverChunks passes the chunks that continue track to the Sink, as far as viewers may have them.
+func (d *delivery) deliverChunks(track media.Track) {
+	if d == nil || !d.demand.Streamed.Contains(track) || d.lastEntry == nil {
+		return
+	}
+	s, cursor := d.stream, &d.cursors[track]
+	for _, held := range s.chunks[track].chunks {
+		if held.Epoch != s.epoch || held.Session != cursor.session || held.EndFrame() <= cursor.frame {
+			continue
+		}
+		if held.FirstFrame > cursor.frame || !d.mayRelease(held) {
+			return
+		}
+		chunk, err := held.TrimBefore(cursor.frame)
+		if err != nil {
+			s.hub.reportInvalid(s.channel, err)
+			return
+		}
+		cursor.frame = chunk.EndFrame()
+		s.meter.measureChunk(chunk)
+		d.subscription.sink.PutChunk(chunk)
+	}
+}
+
+// mayRelease reports whether viewers may have a chunk from the newest origin that the node knows of.
+func (d *delivery) mayRelease(held *heldChunk) bool {
+	record, entry, generation := d.stream.route.record, d.lastEntry, media.GenerationOf(held.Index)
+	hasAccess := record != nil && !record.Deleted && held.AccessVersion <= record.AccessVersion && generation <= record.Generation
+	continuesEntry := generation == media.GenerationOf(entry.Index) && held.DiscontinuitySequence == entry.DiscontinuitySequence &&
+		!entry.EndOfShow && held.Start() <= entry.End()+maxChunkLead
+	return held.isReleased() && hasAccess && continuesEntry
+}
