@@ -7,13 +7,21 @@ export interface Init {
   data: Bytes;
 }
 
-/** The range of a part on the timeline, in ms. */
+/** In ms on the timeline. */
+export interface FrameTime {
+  decodeTime: number;
+  presentationTime: number;
+}
+
+/** The range of a fragment on the timeline, in ms. */
 export interface Timing {
   start: number;
   end: number;
   keyframe: boolean;
   /** The time from start to the earliest presentation of a sample. */
   offset: number;
+  /** In decode order. */
+  frames: FrameTime[];
 }
 
 const SAMPLE_IS_NOT_SYNC = 0x10000;
@@ -88,25 +96,18 @@ export function readSamples(part: Bytes): { start: number; samples: Sample[] } {
   return { start, samples };
 }
 
-/** Returns the presentation time of each sample, in ticks from the decode time of the first. */
-function listPresentationTimes(samples: Sample[]): number[] {
-  let end = 0;
-  return samples.map(({ duration, offset }) => {
-    end += duration;
-    return end - duration + offset;
-  });
-}
-
-/** Returns the timing of a part. Throws RangeError if it is malformed. */
-export function readTiming(part: Bytes, timescale: number): Timing {
-  const { start, samples } = readSamples(part);
+/** Returns the timing of a fragment. Throws RangeError if it is malformed. */
+export function readTiming(fragment: Bytes, timescale: number): Timing {
+  const { start, samples } = readSamples(fragment);
   const toTime = (ticks: number) => (ticks * 1000) / timescale;
-  return {
-    start: toTime(start),
-    end: toTime(samples.reduce((end, { duration }) => end + duration, start)),
-    offset: toTime(Math.min(samples[0]?.offset ?? 0, ...listPresentationTimes(samples))),
-    keyframe: ((samples[0]?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0,
-  };
+  let [end, lowestOffset] = [start, samples[0]?.offset ?? 0];
+  const frames = samples.map(({ duration, offset }) => {
+    const decodeTicks = end;
+    [end, lowestOffset] = [end + duration, Math.min(lowestOffset, end - start + offset)];
+    return { decodeTime: toTime(decodeTicks), presentationTime: toTime(decodeTicks + offset) };
+  });
+  const keyframe = ((samples[0]?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0;
+  return { start: toTime(start), end: toTime(end), offset: toTime(lowestOffset), keyframe, frames };
 }
 
 export function decodeBase64(text: string): Bytes {
@@ -145,6 +146,18 @@ export function encodeFragment(start: number, samples: Sample[]): Bytes {
   fragment.set(header);
   fragment.set(body, header.length);
   return fragment;
+}
+
+/**
+ * Returns fragment with its first frame decoded where previous ends, if that is earlier, and shown at its own time. A chunk's
+ * duration is a prediction, and after a gap of one more duration a SourceBuffer discards all video up to the next keyframe.
+ */
+export function closeDecodeGap(previous: Bytes, fragment: Bytes): Bytes {
+  const [before, { start, samples }] = [readSamples(previous), readSamples(fragment)];
+  const gap = before.samples.reduce((remainder, { duration }) => remainder - duration, start - before.start);
+  const [first, ...others] = samples;
+  if (gap <= 0 || !first) return fragment;
+  return encodeFragment(start - gap, [{ ...first, duration: first.duration + gap, offset: first.offset + gap }, ...others]);
 }
 
 /** Chromium decodes but never shows a frame within 1 ms of another. This is less, in ticks. */

@@ -1,13 +1,15 @@
-// Plays parts on a media element. Audio is the master clock and is never re-timed.
+// Plays spans on a media element. Audio is the master clock and is never re-timed.
 import type { ClusterClock } from "./clock.js";
-import { type DisplaySize, FILLER_INIT, type Init, type Timing } from "./fmp4.js";
+import { type DisplaySize, FILLER_INIT } from "./fmp4.js";
 import { MAX_DELAY, Pacer } from "./pacer.js";
-import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
+import { TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
+import { type AudioSpan, TOLERANCE } from "./span.js";
 import { TrackBuffer } from "./track-buffer.js";
-import { BACK_BUFFER, FILLER_LEAD, TOLERANCE, VIDEO_GRACE, VideoQueue } from "./video-queue.js";
+import { BACK_BUFFER, FILLER_LEAD, VIDEO_GRACE, VideoQueue, type VideoSpan } from "./video-queue.js";
 
-/** What the browser buffers between a SourceBuffer and its output, in ms. */
-const RENDER_LEAD = 110;
+/** How far ahead of the playhead the browser reads each SourceBuffer. journal/browser-streaming.md has the measurements. */
+const RENDER_LEAD = 75;
+const VIDEO_RENDER_LEAD = 30;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
@@ -32,23 +34,6 @@ const DRAINING_DELAY = 150;
 /** Each error in the video interrupts the audio briefly, so video is withheld for longer after each further one. */
 const MIN_ERROR_BACKOFF = 2000;
 const MAX_ERROR_BACKOFF = 32_000;
-
-/** One part. Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
-export interface Part extends Timing {
-  track: number;
-  index: number;
-  init: Init;
-  data: Bytes;
-}
-
-/** A part of the master clock. */
-export interface AudioPart extends Part {
-  captureTime: number;
-  /** True if the origin wrote it while the host was silent. */
-  hold: boolean;
-  /** The discontinuity sequence number, over LL-HLS. */
-  discontinuity?: number;
-}
 
 export interface PlayoutOptions {
   element: HTMLMediaElement;
@@ -77,7 +62,7 @@ export class Playout {
   readonly pacer: Pacer;
   /** Set by the caller once the join's backlog has arrived. */
   isLive = false;
-  /** Set by the caller while it knows that the next video part is not coming. */
+  /** Set by the caller while it knows that the next video span is not coming. */
   isVideoInterrupted = false;
   /** True from the first play until a stall, and again after it. */
   isPlaying = false;
@@ -92,10 +77,10 @@ export class Playout {
   #audioBuffer: TrackBuffer | undefined;
   #video: VideoQueue | undefined;
   #isOpen = false;
-  #audio: AudioPart[] = [];
-  #pendingAudio: AudioPart[] = [];
+  #audio: AudioSpan[] = [];
+  #pendingAudio: AudioSpan[] = [];
   /** Video that arrives before the MediaSource opens. */
-  #earlyVideo: Part[] = [];
+  #earlyVideo: VideoSpan[] = [];
   #isPositioned = false;
   #isPausedByUser = false;
   /** The position of a seek that waits for the video's SourceBuffer. */
@@ -135,7 +120,7 @@ export class Playout {
       if (startPosition > 0) source.setLiveSeekableRange(0, startPosition / 1000);
       if (audioCodec) this.#audioBuffer = new TrackBuffer(source, "audio", audioCodec, onError);
       if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError), videoSize);
-      for (const part of this.#earlyVideo.splice(0)) this.#video?.add(part, false);
+      for (const span of this.#earlyVideo.splice(0)) this.#video?.add(span, false);
       this.#isOpen = true;
     };
     source.addEventListener("sourceopen", openBuffers, { signal, once: true });
@@ -177,8 +162,8 @@ export class Playout {
     return this.#seekTarget ?? this.#options.element.currentTime * 1000;
   }
 
-  /** The audio part at the playhead. */
-  get currentAudio(): AudioPart | undefined {
+  /** The audio span at the playhead. */
+  get currentAudio(): AudioSpan | undefined {
     const position = this.position;
     return this.hasStarted ? this.#audio.findLast(({ start }) => start <= position + TOLERANCE) : undefined;
   }
@@ -213,7 +198,7 @@ export class Playout {
   /** The earliest position at which new video can be shown. */
   get videoDeadline(): number {
     const last = this.#video?.ranges.at(-1);
-    return Math.max(this.position + RENDER_LEAD, last?.track === TRACK_ENTRIES ? last.end : 0);
+    return Math.max(this.position + VIDEO_RENDER_LEAD, last?.track === TRACK_ENTRIES ? last.end : 0);
   }
 
   /** Drops the video of a join that has not started to play, and waits for other video. */
@@ -222,27 +207,28 @@ export class Playout {
     [this.#earlyVideo, this.#isPositioned, this.isLive] = [[], false, false];
   }
 
-  /** Records the age at which a live part arrived. */
-  observeArrival(now: number, captureTime: number): void {
-    this.pacer.observeArrival(now, this.#options.clock.measureAge(now, captureTime) + RENDER_LEAD);
+  /** Records the arrival of a live span of track, whose first frame has captureTime. */
+  observeArrival(now: number, track: number, captureTime: number): void {
+    const lead = track === TRACK_AUDIO ? RENDER_LEAD : VIDEO_RENDER_LEAD;
+    this.pacer.observeArrival(now, this.#options.clock.measureAge(now, captureTime) + lead);
   }
 
-  addAudio(now: number, part: AudioPart): void {
-    const age = this.#options.clock.measureAge(now, part.captureTime);
+  addAudio(now: number, span: AudioSpan): void {
+    const age = this.#options.clock.measureAge(now, span.captureTime);
     const isUnsteady = age < this.#waitingAge - MIN_SKIP / 3 || now - this.#audioTime > MAX_STEADY_PAUSE;
     if (this.#waitingSince === Infinity || (this.hasStarted && isUnsteady)) {
       [this.#waitingSince, this.#waitingAge] = [now, age];
     }
     this.#audioTime = now;
-    this.#audio.push(part);
-    if (part.track === TRACK_AUDIO) this.#pendingAudio.push(part);
+    this.#audio.push(span);
+    if (span.track === TRACK_AUDIO) this.#pendingAudio.push(span);
   }
 
-  /** Adds a decodable part. See VideoQueue.add. */
-  addVideo(part: Part, isProvisional: boolean): void {
-    if (part.start < this.#videoResumePosition) return;
-    if (this.#isOpen) this.#video?.add(part, isProvisional);
-    else this.#earlyVideo.push(part);
+  /** Adds a decodable span. See VideoQueue.add. */
+  addVideo(span: VideoSpan, isProvisional: boolean): void {
+    if (span.start < this.#videoResumePosition) return;
+    if (this.#isOpen) this.#video?.add(span, isProvisional);
+    else this.#earlyVideo.push(span);
   }
 
   /** Appends what is due and steers the element. The caller runs it after each change, and every few tens of ms. */
@@ -252,8 +238,8 @@ export class Playout {
     if (!this.#isOpen || !newest || this.#options.element.error) return;
     this.#isPausedByUser = this.#options.element.paused && this.hasStarted;
     this.#replaceEvictedMedia();
-    for (const part of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(part.init, part.data);
-    this.#video?.appendParts(this.position, this.isPlaying);
+    for (const span of this.#pendingAudio.splice(0)) this.#audioBuffer?.append(span.init, span.data);
+    this.#video?.appendSpans(this.position, this.isPlaying);
     if (this.isPlaying) this.#steer(now, newest);
     else this.#tryStart(now, newest);
     if (this.hasStarted) this.#fillVideo(newest);
@@ -269,8 +255,8 @@ export class Playout {
     URL.revokeObjectURL(this.#sourceUrl);
   }
 
-  /** Bounds the parts that wait for the MediaSource, which does not open in a background tab. */
-  #discardStaleParts(newest: AudioPart): void {
+  /** Bounds the spans that wait for the MediaSource, which does not open in a background tab. */
+  #discardStaleParts(newest: AudioSpan): void {
     const oldest = newest.start - MAX_DELAY;
     this.#audio = this.#audio.filter(({ end }) => end > oldest);
     this.#pendingAudio = this.#pendingAudio.filter(({ end }) => end > oldest);
@@ -282,7 +268,7 @@ export class Playout {
   #replaceEvictedMedia(): void {
     const [position, buffer] = [this.position, this.#audioBuffer];
     if (buffer && buffer.takeRemovedEnd() > position)
-      this.#pendingAudio = this.#audio.filter((part) => part.end > position && !buffer.hasRange(part));
+      this.#pendingAudio = this.#audio.filter((span) => span.end > position && !buffer.hasRange(span));
     if (this.#video && this.#video.buffer.takeRemovedEnd() > position) this.#video.handleEviction(position);
   }
 
@@ -299,20 +285,22 @@ export class Playout {
     else startSeek();
   }
 
-  /** After filler, the video since the keyframe must be decoded again, so a part that is merely late is awaited first. */
-  #fillVideo(newest: AudioPart): void {
+  /** After filler, the video since the keyframe must be decoded again, so a span that is merely late is awaited first. */
+  #fillVideo(newest: AudioSpan): void {
     const [position, last] = [this.position, this.#video?.ranges.at(-1)];
     const videoLead = (last?.end ?? -Infinity) - position;
     if (!this.#video || this.#video.hasPending || videoLead >= FILLER_LEAD) return;
     const blocksAudio = this.#options.element.seeking && this.isPlaying && this.bufferLength > RESUME_BUFFER;
-    if (this.isVideoInterrupted || last?.track === TRACK_ENTRIES || videoLead < -VIDEO_GRACE || blocksAudio) {
+    // Video that arrives in time can follow filler only if that stops growing.
+    const extendsFiller = last?.track === TRACK_ENTRIES && this.#video.decodableEnd < position;
+    if (this.isVideoInterrupted || extendsFiller || videoLead < -VIDEO_GRACE || blocksAudio) {
       // Ending at a part boundary lets a keyframe in the next part follow.
       const covering = this.#audio.find(({ end }) => end > position + FILLER_LEAD) ?? newest;
       this.#video.appendFiller(Math.min(covering.end - 25, position + FILLER_LEAD + 70), position);
     }
   }
 
-  #steer(now: number, newest: AudioPart): void {
+  #steer(now: number, newest: AudioSpan): void {
     const { element, clock } = this.#options;
     const isWaiting = element.seeking || element.readyState < element.HAVE_FUTURE_DATA;
     if (!isWaiting) this.#readyTime = now;
@@ -344,13 +332,13 @@ export class Playout {
   }
 
   /** Returns the point that was captured the target ago, with enough audio after it to play. */
-  #findTargetPosition(now: number, newest: AudioPart, target = this.pacer.target): number {
+  #findTargetPosition(now: number, newest: AudioSpan, target = this.pacer.target): number {
     const position = newest.start + this.#options.clock.measureAge(now, newest.captureTime) - target;
     const latest = Math.min(position, newest.end - RESUME_BUFFER);
     return Math.max(latest, this.#audio.find(({ end }) => end > latest)?.start ?? latest);
   }
 
-  #tryStart(now: number, newest: AudioPart): void {
+  #tryStart(now: number, newest: AudioSpan): void {
     const { element, clock, joinTime } = this.#options;
     const video = this.#video?.ranges ?? [];
     if (element.readyState < element.HAVE_METADATA && video.length > 0) return;
@@ -408,7 +396,7 @@ export class Playout {
     });
   }
 
-  #trimBuffers(newest: AudioPart): void {
+  #trimBuffers(newest: AudioSpan): void {
     // A paused element keeps a bounded buffer too, and resumes at the live point.
     const end = newest.end - BACK_BUFFER;
     if (!this.hasStarted || end < this.#removedUntil + BACK_BUFFER / 2) return;

@@ -9,6 +9,8 @@ export const VIDEO_TIMESCALE = 90_000;
 export const END_UNAUTHORIZED = 3;
 export const END_SHUTDOWN = 4;
 export const CAUSE_KEYFRAME = 6;
+const TYPE_PART = 4;
+const TYPE_CHUNK = 9;
 const MAX_MESSAGE_SIZE = 16 << 20;
 
 export interface Edge {
@@ -85,11 +87,23 @@ export interface Entry {
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
+/** Frames of one track that precede their entry. */
+export interface Chunk {
+  track: number;
+  /** The lowest index of a part that can have the first frame. */
+  index: number;
+  captureTime: number;
+  /** The value of audio_after or video_after that continues after the chunk. */
+  nextPosition: string;
+  data: Bytes;
+}
+
 export type Message =
   | { type: "status"; serverTime: number; degraded: boolean; available: number; isolated: boolean }
   | { type: "entry"; entry: Entry }
   | { type: "init"; track: number; codec: string; data: Bytes }
   | { type: "part"; track: number; index: number; data: Bytes }
+  | ({ type: "chunk" } & Chunk)
   | { type: "gap"; track: number; cause: number; from: number; to: number }
   | { type: "move"; url: string; site: string }
   | { type: "end"; reason: number };
@@ -195,6 +209,14 @@ function readEntry(reader: FieldReader): Entry {
   return { index, hold, endsShow, start, duration, captureTime, tracks, bitrates: new Map(configs), events, nextSequence };
 }
 
+function readChunk(reader: FieldReader): Chunk {
+  const [track, _flags, index, _discontinuity] = [reader.readByte(), reader.readByte(), reader.readVarint(), reader.readVarint()];
+  const [session, nextFrame] = [reader.readVarint(), reader.readVarint() + reader.readVarint()];
+  const end = Math.floor((reader.readSignedVarint() + reader.readSignedVarint()) / 1e3);
+  const captureTime = reader.readSignedVarint() / 1e3;
+  return { track, index, captureTime, nextPosition: `${session}.${nextFrame}.${end}`, data: reader.readRemaining() };
+}
+
 function decodeMessage(type: number, body: Bytes): Message | undefined {
   const reader = new FieldReader(body);
   switch (type) {
@@ -209,7 +231,7 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
       const [track, _version] = [reader.readByte(), reader.readVarint()];
       return { type: "init", track, codec: reader.readString(), data: reader.readRemaining() };
     }
-    case 4:
+    case TYPE_PART:
       return { type: "part", track: reader.readByte(), index: reader.readVarint(), data: reader.readRemaining() };
     case 5:
       return {
@@ -223,29 +245,31 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
       return { type: "move", url: reader.readString(), site: reader.readRemaining().length > 0 ? reader.readString() : "" };
     case 7:
       return { type: "end", reason: reader.readByte() };
+    case TYPE_CHUNK:
+      return { type: "chunk", ...readChunk(reader) };
     default:
       return undefined;
   }
 }
 
-/** Splits the chunks of a push response into messages. Each byte is copied once. */
+/** Splits the bytes of a push response into messages. Each byte is copied once. */
 export class PushDecoder {
   #header: number[] = [];
   #body: Bytes | undefined;
   #filled = 0;
 
-  /** onPartStart is called when the header of a part message is complete. */
-  constructor(readonly onPartStart: () => void) {}
+  /** onMediaStart is called when the header of a part or chunk message is complete. */
+  constructor(readonly onMediaStart: () => void) {}
 
-  *decode(chunk: Uint8Array): Generator<Message> {
-    for (let offset = 0; offset < chunk.length;) {
+  *decode(bytes: Uint8Array): Generator<Message> {
+    for (let offset = 0; offset < bytes.length;) {
       if (this.#body) {
-        const piece = chunk.subarray(offset, offset + this.#body.length - this.#filled);
+        const piece = bytes.subarray(offset, offset + this.#body.length - this.#filled);
         this.#body.set(piece, this.#filled);
         this.#filled += piece.length;
         offset += piece.length;
       } else {
-        this.#readHeaderByte(chunk[offset++] ?? 0);
+        this.#readHeaderByte(bytes[offset++] ?? 0);
       }
       if (this.#body?.length === this.#filled) {
         const message = decodeMessage(this.#header[0] ?? 0, this.#body);
@@ -260,6 +284,6 @@ export class PushDecoder {
     const size = new FieldReader(new Uint8Array(this.#header.slice(1))).readVarint();
     if (size > MAX_MESSAGE_SIZE) throw new RangeError(`push message size ${size} exceeds the limit ${MAX_MESSAGE_SIZE}`);
     this.#body = new Uint8Array(size);
-    if (this.#header[0] === 4) this.onPartStart();
+    if (this.#header[0] === TYPE_PART || this.#header[0] === TYPE_CHUNK) this.onMediaStart();
   }
 }

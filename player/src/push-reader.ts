@@ -1,6 +1,7 @@
-import { readTiming } from "./fmp4.js";
+import { readTimescale, readTiming } from "./fmp4.js";
 import {
   CAUSE_KEYFRAME,
+  type Chunk,
   END_SHUTDOWN,
   END_UNAUTHORIZED,
   type Entry,
@@ -13,13 +14,22 @@ import {
   TRACK_VIDEO_0,
   VIDEO_TIMESCALE,
 } from "./protocol.js";
-import { EMPTY_INIT, fetchOk, StatusError, type Stream, type StreamSink } from "./stream.js";
+import { EMPTY_INIT, fetchOk, NO_TRANSFER, StatusError, type Stream, type StreamSink } from "./stream.js";
+
+const NO_FRAMES = { start: 0, end: 0, keyframe: false, offset: 0, frames: [] };
 
 function formatQuery({ hasAudio, video, start }: Stream): string {
   const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
-  const videoQuery = video ? `&video_from=${start.videoFrom}${start.alignToKeyframe ? "&align=keyframe" : ""}` : "";
-  const audioQuery = hasAudio ? "&fallback=silence" : "";
-  return `tracks=${tracks}&from=${start.from}${audioQuery}${videoQuery}${start.maxBacklog ? `&max_backlog=${start.maxBacklog}` : ""}`;
+  const parameters = [
+    `tracks=${tracks}&chunks=1&from=${start.from}`,
+    hasAudio && "fallback=silence",
+    hasAudio && start.audioAfter && `audio_after=${start.audioAfter}`,
+    video && `video_from=${start.videoFrom}`,
+    video && start.alignToKeyframe && "align=keyframe",
+    video && start.videoAfter && `video_after=${start.videoAfter}`,
+    start.maxBacklog && `max_backlog=${start.maxBacklog}`,
+  ];
+  return parameters.filter(Boolean).join("&");
 }
 
 /** Reads a push response until it ends. The end of the show is a StatusError of 410. */
@@ -34,7 +44,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     sink.onEntries(received, received.events);
     if (tracks.findLast(({ track }) => track >= TRACK_VIDEO_0)?.keyframe) sink.onKeyframe(index);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {
-      const timing = { start, end: start + duration, keyframe: true, offset: 0 };
+      const timing = { ...NO_FRAMES, start, end: start + duration };
       sink.onAudio({ ...timing, track: TRACK_ENTRIES, index, hold, captureTime, init: EMPTY_INIT, data: EMPTY_INIT.data });
     }
   };
@@ -42,16 +52,27 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const handlePart = ({ track, index, data }: Extract<Message, { type: "part" }>) => {
     const transfer = meter.finish(data.length);
     if (track !== TRACK_AUDIO) {
-      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), track, index, data, init: inits.video }, transfer);
+      const timing = data.length > 0 ? readTiming(data, VIDEO_TIMESCALE) : NO_FRAMES;
+      sink.onVideo({ ...timing, track, index, data, init: inits.video }, data.length > 0 ? transfer : NO_TRANSFER);
       return;
     }
     const audio = entry?.tracks.find((candidate) => candidate.track === TRACK_AUDIO);
     if (!audio || entry?.index !== index) throw new Error(`audio part ${index} does not follow its entry`);
     const captureTime = entry.captureTime + audio.start - entry.start;
-    sink.onAudio(
-      { ...readTiming(data, audio.timescale), track, index, data, init: inits.audio, captureTime, hold: entry.hold },
-      transfer,
-    );
+    const part = { track, index, data, init: inits.audio, captureTime, hold: entry.hold };
+    if (data.length > 0) sink.onAudio({ ...readTiming(data, audio.timescale), ...part }, transfer);
+    else sink.onAudio({ ...NO_FRAMES, start: audio.start, end: audio.start, ...part });
+  };
+
+  const handleChunk = ({ track, index, data, captureTime, nextPosition }: Chunk) => {
+    const [transfer, span] = [meter.finish(data.length), { track, index, data, chunk: { captureTime, nextPosition } }];
+    if (track !== TRACK_AUDIO) {
+      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), ...span, init: inits.video }, transfer);
+      return;
+    }
+    const timing = readTiming(data, readTimescale(inits.audio.data));
+    // The frames that complete a hold entry follow it.
+    sink.onAudio({ ...timing, ...span, init: inits.audio, captureTime, hold: entry?.index === index && entry.hold }, transfer);
   };
 
   const handleMessage = (message: Message) => {
@@ -66,6 +87,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
         return;
       case "part":
         return handlePart(message);
+      case "chunk":
+        return handleChunk(message);
       case "gap":
         return message.track === stream.video && message.cause !== CAUSE_KEYFRAME && stream.video && sink.onVideoGap(message.to);
       case "move":
@@ -80,8 +103,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     `${stream.channelUrl}push?${formatTlsQuery(stream.channelUrl)}${formatQuery(stream)}&${cmcdQuery}`,
     controller.signal,
   );
-  await meter.readBody(response, (chunk) => {
-    for (const message of decoder.decode(chunk)) {
+  await meter.readBody(response, (bytes) => {
+    for (const message of decoder.decode(bytes)) {
       controller.signal.throwIfAborted();
       handleMessage(message);
     }

@@ -17,6 +17,8 @@ const BLOCKED_AUDIO_TIMEOUT = 600;
 const CANCELLED_VIDEO_MEMORY = 2000;
 /** Separates a reset from the requests before and after it, any of which would prevent it. */
 const RESET_MARGIN = 50;
+/** A replacement whose audio trails by more, as without chunks, would empty the buffer. */
+const MAX_REPLACEMENT_LAG = 100;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
 
@@ -25,6 +27,8 @@ export type StreamTracks = Pick<Stream, "hasAudio" | "video">;
 /** What the router reads from, and asks of, the viewer. */
 export interface RouterHost {
   readonly nextAudio: number;
+  /** The end of the audio that has arrived, on the timeline. */
+  readonly audioEnd: number;
   readonly nextVideo: number;
   readonly videoTrack: number;
   /** When the last part of videoTrack arrived that was not a fallback. */
@@ -132,7 +136,8 @@ export class Router {
       if (interimVideo) this.#open(now, this.edge, { hasAudio: false, video: interimVideo }, "retired").isInterim = true;
       stream ??= this.#open(now, this.edge, tracks, "active");
       stream.role = "active";
-      hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.nextAudio;
+      hasAudio ||=
+        tracks.hasAudio && stream.nextAudio >= host.nextAudio && stream.audioEnd >= host.audioEnd - MAX_REPLACEMENT_LAG;
       hasVideo ||= tracks.video > 0 && tracks.video === host.videoTrack && stream.nextVideo >= host.nextVideo;
     }
     this.closeStreams((stream) => {
@@ -183,7 +188,7 @@ export class Router {
     this.#open(now, edge, { hasAudio: true, video: 0 }, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
   }
 
-  /** Takes note of an audio part. isFirstCopy is false if another stream has delivered it already. A late part ends no fault. */
+  /** Takes note of an audio span. isFirstCopy is false if another stream has delivered it already. A late span ends no fault. */
   observeAudio(now: number, stream: Stream, isFirstCopy: boolean, isLate: boolean): void {
     if (isFirstCopy && !isLate) this.#hedger.observeAudio(now);
     if (stream.role === "active" && stream.nextAudio >= this.host.nextAudio) {

@@ -2,13 +2,17 @@ import { fetchUncached } from "./connection.js";
 import type { EntryPosition } from "./event-queue.js";
 import type { Init } from "./fmp4.js";
 import { MIN_BACKLOG_DURATION, type Transfer } from "./ladder.js";
-import type { AudioPart, Part } from "./playout.js";
 import type { Edge, TimedEvent } from "./protocol.js";
+import type { AudioSpan, Span } from "./span.js";
 
 /** Caps each wait for bytes in a transfer's duration. A longer wait is a retransmission or an outage. */
 const MAX_READ_GAP = 120;
 
 export const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
+
+export function addTransfers(first: Transfer, second: Transfer): Transfer {
+  return { byteCount: first.byteCount + second.byteCount, duration: first.duration + second.duration };
+}
 
 /** The data of a part that has none. */
 export const EMPTY_INIT: Init = { codec: "", data: new Uint8Array() };
@@ -122,6 +126,9 @@ export interface StreamStart {
   alignToKeyframe: boolean;
   /** The value of max_backlog, or 0. */
   maxBacklog: number;
+  /** The values of audio_after and video_after, or "". */
+  audioAfter: string;
+  videoAfter: string;
   listed: PlaylistPosition;
 }
 
@@ -155,10 +162,19 @@ export interface Stream {
   /** One more than the last index of each kind on this stream, or 0. */
   nextAudio: number;
   nextVideo: number;
-  /** True once the stream has waited for a part, so its backlog has arrived. */
+  /** The end of the last audio on this stream, on the timeline. */
+  audioEnd: number;
+  /** The decode time of the video frame that the stream's next one follows, and whether a gap lies between them. */
+  videoDecodeTime: number;
+  hasVideoGap: boolean;
+  /** The transfers of the video chunks since the last part. */
+  chunkTransfer: Transfer;
+  /** True once the stream has waited for a span, so its backlog has arrived. */
   isLive: boolean;
   /** The number of latest video parts that arrived after they were due. */
   lateCount: number;
+  /** True if the latest video span did. */
+  isLate: boolean;
 }
 
 /** What the reader of a stream delivers. */
@@ -175,9 +191,9 @@ export interface StreamSink {
   onListed(position: PlaylistPosition): void;
   /** events are those of one or more consecutive entries that end at last. */
   onEntries(last: EntryPosition, events: TimedEvent[]): void;
-  /** transfer is absent for the entry of a channel without audio. */
-  onAudio(part: AudioPart, transfer?: Transfer): void;
-  onVideo(part: Part, transfer: Transfer): void;
+  /** A part has no frames if chunks have delivered them. transfer is absent then, and for a channel without audio. */
+  onAudio(span: AudioSpan, transfer?: Transfer): void;
+  onVideo(span: Span, transfer: Transfer): void;
   /** The stream omits video up to the index to. */
   onVideoGap(to: number): void;
   onMove(url: string, site?: string): void;

@@ -2,8 +2,9 @@
 import type { ClusterClock } from "./clock.js";
 import { MAX_DELAY, MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, Planner } from "./planner.js";
-import type { AudioPart, Playout } from "./playout.js";
+import type { Playout } from "./playout.js";
 import type { Position } from "./protocol.js";
+import type { AudioSpan } from "./span.js";
 
 /** In parts. The default applies until two keyframes are known, or a multiple of it if the last one is older. */
 const DEFAULT_KEYFRAME_INTERVAL = 25;
@@ -31,7 +32,7 @@ export class VideoPosition {
   }
 
   /** next is the first video part that the viewer lacks. */
-  createPlanner(now: number, lastAudio: AudioPart | undefined, next: number): Planner {
+  createPlanner(now: number, lastAudio: AudioSpan | undefined, next: number): Planner {
     const { join, clock, playout } = this;
     let newest: number;
     let playhead: number;

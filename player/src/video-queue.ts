@@ -1,6 +1,7 @@
 // Appends video to its SourceBuffer in order. Missing video is replaced by filler on the
 // same timeline, so it cannot stop the audio. Times are in ms.
 import {
+  closeDecodeGap,
   createFillerInit,
   type DisplaySize,
   encodeFiller,
@@ -12,49 +13,59 @@ import {
   readSamples,
 } from "./fmp4.js";
 import { isNonIdrPicture } from "./h264.js";
-import type { Part } from "./playout.js";
 import { type Bytes, TRACK_ENTRIES, VIDEO_TIMESCALE } from "./protocol.js";
 import { RandomAccess } from "./random-access.js";
+import { type Span, TOLERANCE } from "./span.js";
 import type { TrackBuffer } from "./track-buffer.js";
 
-/** Rounding error between timelines in different timescales. */
-export const TOLERANCE = 1;
 /** How far filler reaches ahead of the playhead. */
 export const FILLER_LEAD = 170;
-/** How long a late video part is awaited while the audio goes on. */
+/** How long a late video span is awaited while the audio goes on. */
 export const VIDEO_GRACE = 400;
 /** The media that is kept behind the playhead. Video is kept from the keyframe before that. */
 export const BACK_BUFFER = 20_000;
-/** Bounds the parts that are kept for decoding forward, at 10 s. */
-const MAX_SEQUENCE_LENGTH = 50;
+/** Bounds the video that is kept for decoding forward. */
+const MAX_SEQUENCE_DURATION = 10_000;
+
+/** Its start and end are those of its display. */
+export interface VideoSpan extends Span {
+  /** One more than the previous span's if no frame lies between them and the rendition is the same. Otherwise higher. */
+  ordinal: number;
+}
 
 /** An appended range. The track of filler is TRACK_ENTRIES. */
-interface VideoRange extends Pick<Part, "start" | "end" | "track" | "index" | "keyframe"> {
+interface VideoRange extends Pick<VideoSpan, "start" | "end" | "track" | "ordinal" | "keyframe"> {
+  /** The decode time of the last frame. */
+  decodeTime: number;
   /** The presentation time of the keyframe, if it starts an open GOP that was appended as the continuation of another. */
   dependentKeyframeTime?: number | undefined;
 }
 
-/** Returns the presentation time of the keyframe of part, if that starts an open GOP. */
-function findOpenGopStart(part: Part): number | undefined {
-  if (!part.keyframe) return undefined;
-  const { start, samples } = readSamples(part.data);
+/** Returns the presentation time of the keyframe of span, if that starts an open GOP. */
+function findOpenGopStart(span: VideoSpan): number | undefined {
+  if (!span.keyframe) return undefined;
+  const { start, samples } = readSamples(span.data);
   return samples[0] && isNonIdrPicture(samples[0].data) ? ((start + samples[0].offset) * 1000) / VIDEO_TIMESCALE : undefined;
+}
+
+function followsFrame(span: Span, frame: { decodeTime: number } | undefined): boolean {
+  return (span.frames[0]?.decodeTime ?? 0) > (frame?.decodeTime ?? 0) + TOLERANCE;
 }
 
 export class VideoQueue {
   ranges: VideoRange[] = [];
-  /** Decodable parts that are not appended yet. */
-  #pending: { part: Part; isProvisional: boolean }[] = [];
-  /** The parts from the last keyframe on, whether they were appended or came too late. */
-  #sequence: Part[] = [];
-  /** The latest parts of any GOP. */
-  #history: Part[] = [];
-  /** Converts the parts of the current GOP, if that is open and the decoder starts with it. */
+  /** Decodable spans that are not appended yet. */
+  #pending: { span: VideoSpan; isProvisional: boolean }[] = [];
+  /** The spans from the last keyframe on, whether they were appended or came too late. */
+  #sequence: VideoSpan[] = [];
+  /** The latest spans of any GOP. */
+  #history: VideoSpan[] = [];
+  /** Converts the spans of the current GOP, if that is open and the decoder starts with it. */
   #randomAccess: RandomAccess | undefined;
   #lastFragment: Bytes | undefined;
   #fillerInit: Init;
 
-  /** size is that of the show, until a part gives it. */
+  /** size is that of the show, until a span gives it. */
   constructor(
     readonly buffer: TrackBuffer,
     size?: DisplaySize,
@@ -66,20 +77,28 @@ export class VideoQueue {
     return this.#pending.length > 0;
   }
 
-  /**
-   * Adds a decodable part, which replaces pending parts from its index on. A provisional
-   * part is appended as late as possible, since another rendition may replace it.
-   */
-  add(part: Part, isProvisional: boolean): void {
-    this.#pending = [...this.#pending.filter((pending) => pending.part.index < part.index), { part, isProvisional }];
+  /** The end of the latest decodable span, even if filler has taken its place. */
+  get decodableEnd(): number {
+    return this.#sequence.at(-1)?.end ?? -Infinity;
   }
 
-  /** Appends the parts that are due. position is the playhead. */
-  appendParts(position: number, isPlaying: boolean): void {
+  /**
+   * Adds a decodable span, which replaces the pending spans that do not precede it. A provisional
+   * span is appended as late as possible, since another rendition may replace it.
+   */
+  add(span: VideoSpan, isProvisional: boolean): void {
+    const earlier = this.#pending.filter(
+      (pending) => pending.span.track === span.track || followsFrame(span, pending.span.frames[0]),
+    );
+    this.#pending = [...earlier, { span, isProvisional }];
+  }
+
+  /** Appends the spans that are due. position is the playhead. */
+  appendSpans(position: number, isPlaying: boolean): void {
     for (let next = this.#pending[0]; next; next = this.#pending[0]) {
-      if (next.isProvisional && isPlaying && next.part.start - position > FILLER_LEAD) return;
+      if (next.isProvisional && isPlaying && next.span.start - position > FILLER_LEAD) return;
       this.#pending.shift();
-      this.#appendPart(next.part, position);
+      this.#appendSpan(next.span, position);
     }
   }
 
@@ -88,7 +107,7 @@ export class VideoQueue {
     // Filler far behind the playhead would never be shown.
     let start = Math.max(this.ranges.at(-1)?.end ?? 0, Math.min(end, position) - 2 * VIDEO_GRACE);
     if (end - start <= TOLERANCE || end - start > BACK_BUFFER) return;
-    this.ranges.push({ start, end, track: TRACK_ENTRIES, index: 0, keyframe: true });
+    this.ranges.push({ start, end, track: TRACK_ENTRIES, ordinal: 0, keyframe: true, decodeTime: end });
     for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
       const fragmentEnd = start + (end - start) / count;
       this.#append(this.#fillerInit, encodeFiller(start, fragmentEnd));
@@ -109,7 +128,7 @@ export class VideoQueue {
     [this.#pending, this.#sequence, this.#history] = [[], [], []];
   }
 
-  /** Removes the appended video if the browser has evicted some after position. The next part decodes forward from its keyframe. */
+  /** Removes the appended video if the browser has evicted some after position. The next span decodes forward from its keyframe. */
   handleEviction(position: number): void {
     if (this.ranges.some((range) => range.end > position && !this.buffer.hasRange(range))) this.#removeRanges();
   }
@@ -123,9 +142,9 @@ export class VideoQueue {
       ({ keyframe, start, dependentKeyframeTime = start }) => keyframe && dependentKeyframeTime <= position,
     );
     if (first?.dependentKeyframeTime === undefined) return false;
-    const [parts, pending] = [this.#history.filter(({ index }) => index >= first.index), this.#pending];
+    const [spans, pending] = [this.#history.filter(({ ordinal }) => ordinal >= first.ordinal), this.#pending];
     this.clear();
-    for (const part of parts) this.#appendPart(part, position);
+    for (const span of spans) this.#appendSpan(span, position);
     this.#pending = pending;
     return true;
   }
@@ -140,37 +159,39 @@ export class VideoQueue {
     this.#lastFragment = fragment;
   }
 
-  #convertPart({ data }: Part): Bytes | undefined {
+  #convertSpan({ data }: VideoSpan): Bytes | undefined {
     return this.#randomAccess ? this.#randomAccess.convertPart(data) : data;
   }
 
-  #appendPart(part: Part, position: number): void {
-    const [last, earlier] = [this.ranges.at(-1), part.keyframe ? [] : this.#sequence];
-    const isDecodable = part.keyframe || earlier.at(-1)?.index === part.index - 1;
-    this.#sequence = isDecodable && earlier.length < MAX_SEQUENCE_LENGTH ? [...earlier, part] : [];
-    this.#history = [...this.#history.slice(1 - MAX_SEQUENCE_LENGTH), part];
-    if (part.keyframe) this.#fillerInit = createFillerInit(readDisplaySize(part.init.data));
-    const range: VideoRange = { start: part.start, end: part.end, track: part.track, index: part.index, keyframe: part.keyframe };
-    // Filler between consecutive parts would reset the decoder, whose state an open GOP needs.
-    if (last?.track === part.track && last.index === part.index - 1) {
-      if (part.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, findOpenGopStart(part)];
-      const fragment = this.#convertPart(part);
-      if (fragment) this.#append(part.init, fragment);
+  #appendSpan(span: VideoSpan, position: number): void {
+    const [last, earlier] = [this.ranges.at(-1), span.keyframe ? [] : this.#sequence];
+    const isDecodable = span.keyframe || earlier.at(-1)?.ordinal === span.ordinal - 1;
+    const isRecent = ({ start }: VideoSpan) => span.end - start <= MAX_SEQUENCE_DURATION;
+    this.#sequence = isDecodable && isRecent(earlier[0] ?? span) ? [...earlier, span] : [];
+    this.#history = [...this.#history.filter(isRecent), span];
+    if (span.keyframe) this.#fillerInit = createFillerInit(readDisplaySize(span.init.data));
+    const { start, end, track, ordinal, keyframe } = span;
+    const range: VideoRange = { start, end, track, ordinal, keyframe, decodeTime: span.frames.at(-1)?.decodeTime ?? start };
+    // Filler between consecutive spans would reset the decoder, whose state an open GOP needs.
+    if (last?.track === track && last.ordinal === ordinal - 1) {
+      if (span.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, findOpenGopStart(span)];
+      const fragment = this.#convertSpan(span);
+      if (fragment) this.#append(span.init, this.#lastFragment ? closeDecodeGap(this.#lastFragment, fragment) : fragment);
       this.ranges.push(range);
       return;
     }
-    const followsLast = !last || part.start >= last.end - TOLERANCE || (part.index > last.index && last.track !== TRACK_ENTRIES);
+    const followsLast = !last || start >= last.end - TOLERANCE || (last.track !== TRACK_ENTRIES && followsFrame(span, last));
     if (!isDecodable || !followsLast) return;
-    const openGopStart = findOpenGopStart(earlier[0] ?? part);
+    const openGopStart = findOpenGopStart(earlier[0] ?? span);
     this.#randomAccess = openGopStart === undefined ? undefined : new RandomAccess();
-    const [preroll, fragment] = [earlier.flatMap((other) => this.#convertPart(other) ?? []), this.#convertPart(part)];
+    const [preroll, fragment] = [earlier.flatMap((other) => this.#convertSpan(other) ?? []), this.#convertSpan(span)];
     if (!fragment) return;
     range.start = Math.max(range.start, openGopStart ?? 0);
     if (last) this.appendFiller(range.start, position);
     // An element decodes forward only in a seek, which interrupts the audio. So the frames
-    // since the keyframe are moved to just before part, where they are never shown.
+    // since the keyframe are moved to just before span, where they are never shown.
     if (earlier[0] && this.#lastFragment) this.#append(earlier[0].init, encodePreroll(this.#lastFragment, preroll, fragment));
-    this.#append(part.init, fragment);
+    this.#append(span.init, fragment);
     this.ranges.push(range);
   }
 }

@@ -1,4 +1,4 @@
-// One viewing of one timeline: takes parts from the router's streams, feeds the
+// One viewing of one timeline: takes spans from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
 import { ConnectionCheck, hasSecondConnection } from "./connection.js";
 import type { EventQueue } from "./event-queue.js";
@@ -7,7 +7,7 @@ import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, MAX_VIDEO_LAG, MIN_BACKLOG_DURATION, type Transfer, UP_HEADROOM } from "./ladder.js";
 import { MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, type Transition } from "./planner.js";
-import type { AudioPart, Part, Playout } from "./playout.js";
+import type { Playout } from "./playout.js";
 import {
   type Edge,
   formatChannelUrl,
@@ -15,13 +15,17 @@ import {
   type Session,
   type SessionTrack,
   TRACK_AUDIO,
+  TRACK_ENTRIES,
   TRACK_NAMES,
   TRACK_VIDEO_0,
 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
 import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, type StreamTracks } from "./router.js";
 import { abortLimitedSignals, type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
+import { type AudioSpan, type Span, trimAudio } from "./span.js";
 import {
+  addTransfers,
+  EMPTY_INIT,
   fetchOk,
   NO_TRANSFER,
   type PlaylistPosition,
@@ -31,10 +35,12 @@ import {
   type StreamStart,
   TransferMeter,
 } from "./stream.js";
+import { VideoCursor } from "./video-cursor.js";
 import { VideoPosition } from "./video-position.js";
 
-/** The wait before a part that shows that it is not part of a backlog. */
+/** The wait before a part or a chunk that shows that it is not part of a backlog. */
 const MIN_LIVE_IDLE = 30;
+const MIN_LIVE_CHUNK_IDLE = 5;
 /** The most by which live video trails the audio. */
 const MAX_LIVE_PARTS = 4;
 /** Reaches from the newest part back to the highest playout target. */
@@ -79,8 +85,7 @@ export class Viewer implements RouterHost {
   receivedBytes = 0;
   readTime = 0;
   nextAudio: number;
-  nextVideo: number;
-  videoTrack = 0;
+  audioEnd = -Infinity;
   videoTime = 0;
   audioTime: number;
   timelyAudioTime: number;
@@ -92,12 +97,14 @@ export class Viewer implements RouterHost {
 
   readonly #options: ViewerOptions;
   readonly #position: VideoPosition;
+  readonly #cursor: VideoCursor;
   /** The first part to play. Earlier ones are requested only for their events. */
   readonly #firstAudio: number;
   #bitrates = new Map<number, number>();
-  #reorderDelay = 0;
   #listed: PlaylistPosition;
-  #lastAudio: AudioPart | undefined;
+  /** The newest audio part, and the value of audio_after. */
+  #lastAudio: AudioSpan | undefined;
+  #audioAfter = "";
   #sessionTime = 0;
   /** When the first session arrived during the latest silence of all streams. */
   #sessionArrivalTime = 0;
@@ -109,8 +116,6 @@ export class Viewer implements RouterHost {
   #gapTime = -Infinity;
   /** No probe starts before this time. */
   #probeTime = 0;
-  /** True from a gap in the video until the next keyframe. */
-  #hasVideoGap = false;
   /** The latest check during the current silence of all responses, which started at readTime. */
   #silence: { check: ConnectionCheck; readTime: number } | undefined;
   #isClosed = false;
@@ -123,7 +128,7 @@ export class Viewer implements RouterHost {
     this.ladder = new Ladder(options.initialBandwidth, options.maxBitrate);
     this.router = new Router(this, session.edge, []);
     this.#position = new VideoPosition(session.position, source.clock, options.playout);
-    this.nextVideo = this.#position.keyframe;
+    this.#cursor = new VideoCursor(this.#position.keyframe);
     this.nextAudio = Math.max(this.nextVideo, index - JOIN_AUDIO_PARTS);
     this.#firstAudio = this.nextAudio;
     if (options.resumeIndex >= index - MAX_RESUME_PARTS) this.nextAudio = Math.min(this.nextAudio, options.resumeIndex);
@@ -133,6 +138,14 @@ export class Viewer implements RouterHost {
     this.audioTime = this.timelyAudioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
     this.#applyEdge(session);
     this.#applyTracks(session);
+  }
+
+  get videoTrack(): number {
+    return this.#cursor.track;
+  }
+
+  get nextVideo(): number {
+    return this.#cursor.nextIndex;
   }
 
   get declaredVideo(): number {
@@ -186,7 +199,7 @@ export class Viewer implements RouterHost {
       this.router.reconcile(now, isCombined ? [{ hasAudio: true, video }] : separate);
       if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
-    playout.isVideoInterrupted = this.#hasVideoGap || !this.#isFed;
+    playout.isVideoInterrupted = this.#cursor.hasGap || !this.#isFed;
     playout.pacer.keepsReserve = this.ladder.needsReserve(now) || this.lacksAllVideo;
     playout.update(now);
     if (playout.hasStarted) this.ladder.startPlayout();
@@ -213,19 +226,25 @@ export class Viewer implements RouterHost {
 
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream {
     const { source, formatCmcd } = this.#options;
+    const start = this.#findStart(now, tracks.video);
     const stream: Stream = {
       ...tracks,
       edge,
       role,
       channelUrl: formatChannelUrl(edge.url, source.channel, source.token),
-      start: this.#findStart(now, tracks.video),
+      start,
       meter: new TransferMeter(this, (progress) => stream.video && this.#observeBacklog(performance.now(), stream, 0, progress)),
       controller: new AbortController(),
       roleTime: now,
       audioTime: now,
       nextAudio: 0,
       nextVideo: 0,
+      audioEnd: -Infinity,
+      videoDecodeTime: this.#cursor.decodeTime,
+      hasVideoGap: start.alignToKeyframe,
+      chunkTransfer: NO_TRANSFER,
       isLive: false,
+      isLate: false,
       lateCount: 0,
     };
     const { token } = source;
@@ -255,7 +274,7 @@ export class Viewer implements RouterHost {
 
   #findStart(now: number, video: number): StreamStart {
     let transition: Transition = "restart";
-    if (video === this.videoTrack) transition = this.#hasVideoGap ? "restart" : "same_track";
+    if (video === this.videoTrack) transition = this.#cursor.hasGap ? "restart" : "same_track";
     else if (this.#isFed) transition = video < this.videoTrack ? "step_up" : "step_down";
     const planner = this.#position.createPlanner(now, this.#lastAudio, this.nextVideo);
     const followsInterim =
@@ -272,6 +291,8 @@ export class Viewer implements RouterHost {
       videoFrom: Math.max(videoFrom, firstIndex),
       alignToKeyframe,
       maxBacklog,
+      audioAfter: this.#audioAfter,
+      videoAfter: alignToKeyframe ? "" : this.#cursor.nextPosition,
       listed: this.#listed,
     };
   }
@@ -321,94 +342,120 @@ export class Viewer implements RouterHost {
       onEntries: (last, listed) => {
         if (events.observeEntries(performance.now(), last, listed)) this.entryEdgeUrl = stream.edge.url;
       },
-      onAudio: (part, transfer = { byteCount: Infinity, duration: 0 }) => {
-        this.ladder.observeAudio(transfer);
-        this.#handleAudio(performance.now(), stream, part);
+      onAudio: (span, transfer) => {
+        if (transfer || span.track === TRACK_ENTRIES) this.ladder.observeAudio(transfer ?? { byteCount: Infinity, duration: 0 });
+        this.#handleAudio(performance.now(), stream, span);
       },
-      onVideo: (part, transfer) => this.#handleVideo(performance.now(), stream, part, transfer),
+      onVideo: (span, transfer) => this.#handleVideo(performance.now(), stream, span, transfer),
       onVideoGap: (to) => {
+        this.#cursor.observeGap(stream, to);
         [stream.nextVideo, this.#gapTime] = [to, performance.now()];
-        this.#hasVideoGap ||= stream.video === this.videoTrack && to > this.nextVideo;
         playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.audioResumeTime > 2 * PART_DURATION;
       },
       onMove: (url, site = "") => this.router.handleMove(stream, { url, site }),
     };
   }
 
-  #handleAudio(now: number, stream: Stream, part: AudioPart): void {
+  #handleAudio(now: number, stream: Stream, span: AudioSpan): void {
     const { source, playout, onEnd } = this.#options;
-    const isFirstCopy = part.index >= this.nextAudio;
-    const isLate = stream.state?.degraded === true && source.clock.measureAge(now, part.captureTime) > MAX_TARGET;
-    stream.isLive ||= stream.nextAudio > 0 && now - stream.audioTime >= MIN_LIVE_IDLE;
-    [stream.nextAudio, stream.audioTime] = [part.index + 1, now];
+    const isNewIndex = span.index >= this.nextAudio;
+    const isNewPart = isNewIndex && !span.chunk;
+    const frames = trimAudio(span, this.audioEnd);
+    const isFirstCopy = isNewPart || frames !== undefined;
+    const isLate = stream.state?.degraded === true && source.clock.measureAge(now, span.captureTime) > MAX_TARGET;
+    const hasWaited = span.chunk ? stream.meter.idle >= MIN_LIVE_CHUNK_IDLE : now - stream.audioTime >= MIN_LIVE_IDLE;
+    stream.isLive ||= stream.audioEnd > -Infinity && hasWaited;
+    [stream.audioEnd, stream.audioTime] = [Math.max(stream.audioEnd, span.end), now];
+    if (!span.chunk) stream.nextAudio = span.index + 1;
     this.router.observeAudio(now, stream, isFirstCopy, isLate);
     this.#applyState(stream);
-    if (!isFirstCopy) return;
-    if (Math.floor(part.index / GENERATION_SIZE) !== Math.floor(this.nextAudio / GENERATION_SIZE)) {
+    if (isNewIndex && Math.floor(span.index / GENERATION_SIZE) !== Math.floor(this.nextAudio / GENERATION_SIZE)) {
       onEnd(new Error("the channel continues on a new timeline"));
       return;
     }
+    // The buffer adapts to a slower replacement while the stream that it replaces still delivers.
+    const isReplacement = stream.role === "active" && span.end > span.start && span.track === TRACK_AUDIO;
+    if (stream.isLive && (frames || isReplacement)) playout.observeArrival(now, span.track, (frames ?? span).captureTime);
+    if (!isFirstCopy) return;
     if (now - this.audioTime >= SILENCE_TIMEOUT) this.audioResumeTime = now;
     if (!isLate) this.timelyAudioTime = now;
-    if (this.#lastAudio && part.discontinuity !== this.#lastAudio.discontinuity)
-      this.#trackChange = { index: part.index, time: now };
-    this.#audioEdgeUrl = stream.edge.url;
-    [this.nextAudio, this.#lastAudio, this.audioTime] = [part.index + 1, part, now];
-    if (stream.isLive) {
-      playout.observeArrival(now, part.captureTime);
-      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;
+    [this.#audioEdgeUrl, this.audioTime] = [stream.edge.url, now];
+    if (isNewPart) {
+      if (this.#lastAudio && span.discontinuity !== this.#lastAudio.discontinuity)
+        this.#trackChange = { index: span.index, time: now };
+      [this.nextAudio, this.#lastAudio] = [span.index + 1, span];
     }
-    if (part.index >= this.#firstAudio) playout.addAudio(now, part);
+    if (stream.isLive)
+      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;
+    if (frames) this.#addAudio(now, frames);
     // A video stream that is silent while audio arrives has stalled.
     const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
     const lag = now - Math.max(video?.meter.readTime ?? now, this.audioResumeTime);
-    if (video && this.#isAudioDelayedBy(now, video, part)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
+    if (video && this.#isAudioDelayedBy(now, video, span)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
     else if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
     this.update(now);
   }
 
+  #addAudio(now: number, span: AudioSpan): void {
+    this.audioEnd = span.end;
+    if (span.chunk) this.#audioAfter = span.chunk.nextPosition;
+    if (span.chunk || span.index >= this.#firstAudio) this.#options.playout.addAudio(now, span);
+  }
+
+  /** In a channel without audio, a video chunk advances the clock ahead of its entry. */
+  #advanceClock(now: number, { start, end, index }: Span, captureTime: number): void {
+    const timing = { start, end, keyframe: true, offset: 0, frames: [] };
+    const clock = { ...timing, track: TRACK_ENTRIES, index, init: EMPTY_INIT, data: EMPTY_INIT.data, captureTime, hold: false };
+    const span = trimAudio(clock, this.audioEnd);
+    if (span) this.#addAudio(now, { ...span, index: Math.max(index, this.#firstAudio) });
+  }
+
   /** LL-HLS over HTTP/2 has one queue for both tracks, so video that the link cannot carry does not trail audio but delays it. */
-  #isAudioDelayedBy(now: number, stream: Stream, audio: AudioPart): boolean {
+  #isAudioDelayedBy(now: number, stream: Stream, audio: AudioSpan): boolean {
     const { source, playout } = this.#options;
     const sharesQueue = this.protocol === "hls" && stream.edge.url.startsWith("https:") && stream.nextVideo > 0;
     const isLate = playout.hasStarted && source.clock.measureAge(now, audio.captureTime) > MAX_TARGET - PART_DURATION;
     return sharesQueue && isLate && this.#measureSpeed(stream.video) < UP_HEADROOM;
   }
 
-  #handleVideo(now: number, stream: Stream, part: Part, transfer: Transfer): void {
-    const { playout } = this.#options;
-    const hasWaited = stream.meter.idle >= MIN_LIVE_IDLE;
-    stream.isLive ||= stream.nextVideo > 0 && hasWaited && part.index + MAX_LIVE_PARTS > this.nextAudio;
-    stream.nextVideo = part.index + 1;
+  #handleVideo(now: number, stream: Stream, span: Span, transfer: Transfer): void {
+    const [{ playout }, cursor] = [this.#options, this.#cursor];
+    const hasFrames = span.frames.length > 0;
+    const hasWaited = stream.meter.idle >= (span.chunk ? MIN_LIVE_CHUNK_IDLE : MIN_LIVE_IDLE);
+    stream.isLive ||= stream.nextVideo > 0 && hasWaited && span.index + MAX_LIVE_PARTS > this.nextAudio;
+    stream.nextVideo = Math.max(stream.nextVideo, span.chunk ? span.index : span.index + 1);
     this.router.observeVideo();
-    const isSameTrack = part.track === this.videoTrack;
-    const isNext = isSameTrack ? part.index === this.nextVideo || (part.index > this.nextVideo && part.keyframe) : false;
+    const [isSelected, hasHole] = [span.track === this.#selectedVideo, cursor.hasHoleBefore(span)];
     // After a hole, the first keyframe of any rendition is used.
-    const startsInterim = stream.isInterim === true && this.videoTrack === 0;
-    const isSwitch =
-      !isSameTrack && part.keyframe && (part.track === this.#selectedVideo || part.index > this.nextVideo || startsInterim);
-    if (stream.isLive && this.#lastAudio && (isSameTrack || isSwitch)) {
-      playout.observeArrival(now, this.#lastAudio.captureTime + part.start - this.#lastAudio.start);
+    const startsInterim = stream.isInterim === true && cursor.track === 0;
+    const isSwitch = span.track !== cursor.track && span.keyframe && (isSelected || hasHole || startsInterim);
+    const frames = cursor.advance(stream, span, isSwitch);
+    if (stream.isLive && hasFrames && this.#lastAudio && span.track === cursor.track) {
+      playout.observeArrival(now, span.track, this.#lastAudio.captureTime + span.start - this.#lastAudio.start);
       playout.isLive = true;
     }
-    // B-frames delay the display of all video by the keyframe's composition offset.
-    const offset = part.keyframe ? part.offset : this.#reorderDelay;
-    const shown = { ...part, start: part.start + offset, end: part.end + offset };
-    if (isNext || isSwitch) {
-      const isProvisional =
-        part.keyframe && part.track !== this.#selectedVideo && part.index === this.nextVideo && !startsInterim;
-      [this.#reorderDelay, this.videoTime] = [offset, now];
-      [this.videoTrack, this.nextVideo, this.#hasVideoGap] = [part.track, part.index + 1, false];
-      if (part.keyframe) this.#position.observeKeyframe(part.index);
-      playout.addVideo(shown, isProvisional);
+    if (frames) {
+      this.videoTime = now;
+      if (frames.keyframe && !span.chunk) this.#position.observeKeyframe(span.index);
+      if (span.chunk && this.#lastAudio?.track === TRACK_ENTRIES) this.#advanceClock(now, span, span.chunk.captureTime);
+      playout.addVideo(frames, frames.keyframe && !isSelected && !hasHole && !startsInterim);
     }
-    stream.lateCount = playout.isPlaying && shown.start < playout.videoDeadline ? stream.lateCount + 1 : 0;
-    if (playout.isPlaying && part.end < playout.position && !hasWaited) {
-      this.#observeBacklog(now, stream, (this.nextAudio - part.index) * PART_DURATION, transfer);
-    }
-    if (!stream.controller.signal.aborted) this.ladder.observeTransfer(now, transfer);
-    this.#abandonLateVideo(now, stream);
+    if (hasFrames)
+      stream.isLate = playout.isPlaying && (frames ?? span).start < (span.chunk ? playout.position : playout.videoDeadline);
+    stream.chunkTransfer = addTransfers(stream.chunkTransfer, transfer);
+    if (hasFrames && playout.isPlaying && span.end < playout.position && !hasWaited)
+      this.#observeBacklog(now, stream, (this.nextAudio - span.index) * PART_DURATION, stream.chunkTransfer);
+    else if (span.chunk && stream.chunkTransfer.duration >= MIN_BACKLOG_DURATION)
+      this.#observeBacklog(now, stream, 0, stream.chunkTransfer);
+    if (!span.chunk) this.#finishVideoPart(now, stream);
     this.update(now);
+  }
+
+  #finishVideoPart(now: number, stream: Stream): void {
+    const transfer = stream.chunkTransfer;
+    [stream.chunkTransfer, stream.lateCount] = [NO_TRANSFER, stream.isLate ? stream.lateCount + 1 : 0];
+    if (!stream.controller.signal.aborted && transfer.byteCount > 0) this.ladder.observeTransfer(now, transfer);
+    this.#abandonLateVideo(now, stream);
   }
 
   /** Passes the progress of the video of stream to the ladder, and abandons it if it is too slow. */
@@ -439,7 +486,7 @@ export class Viewer implements RouterHost {
     this.router.closeStreams(({ video }) => video === stream.video);
     if (playout.hasStarted) return;
     playout.restartJoin();
-    this.videoTrack = 0;
+    this.#cursor.track = 0;
   }
 
   #applyState({ role, hasAudio, state, nextAudio }: Stream): void {

@@ -66,7 +66,8 @@ test("filler covers its range exactly, after 32 bits of ticks too", () => {
   const start = 14 * 3600 * 1000;
   assert.equal(readTimescale(FILLER_INIT.data), VIDEO_TIMESCALE);
   for (const end of [start + 2, start + 100, start + 130]) {
-    assert.deepEqual(readTiming(encodeFiller(start, end), VIDEO_TIMESCALE), { start, end, keyframe: true, offset: 0 });
+    const { frames: _frames, ...timing } = readTiming(encodeFiller(start, end), VIDEO_TIMESCALE);
+    assert.deepEqual(timing, { start, end, keyframe: true, offset: 0 });
   }
   assert.throws(() => readTiming(encodeFiller(0, 100).slice(0, 60), VIDEO_TIMESCALE), RangeError);
 });

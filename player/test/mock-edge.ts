@@ -3,6 +3,7 @@ import { encodeFiller, FILLER_INIT } from "../src/fmp4.js";
 import { PART_DURATION } from "../src/planner.js";
 import type { Edge, EventPage, Session } from "../src/protocol.js";
 import { sleep } from "../src/session.js";
+import { encodeVarint, type MockPush } from "./mock-push.js";
 
 const WINDOW_PARTS = 20;
 const KEYFRAME_INTERVAL = 5;
@@ -15,10 +16,6 @@ const EDGES: Edge[] = ["west-1", "west-2", "west-3", "west-4", "east-1"].map((si
 
 export function findNewestIndex(delay = 0): number {
   return Math.floor((performance.now() - delay) / PART_DURATION) - 2;
-}
-
-function encodeVarint(value: number): number[] {
-  return value < 128 ? [value] : [128 + (value % 128), ...encodeVarint(Math.floor(value / 128))];
 }
 
 /** Returns the push message of an entry without tracks. */
@@ -70,7 +67,9 @@ export class MockEdges {
   isBuffering = false;
   /** The index from which the session declares twice the audio bitrate. */
   discontinuityIndex = Infinity;
-  /** The renditions, highest first. Only LL-HLS carries them. */
+  /** Writes push responses with media. Without it they have only entries. */
+  push: MockPush | undefined;
+  /** The renditions, highest first. */
   videoBitrates: number[] = [];
   /** The rendition whose keyframes do not reach the edge in time, so that all its parts are the slate. */
   lateRendition = "";
@@ -89,6 +88,7 @@ export class MockEdges {
     if (findNewestIndex() > this.endIndex) return new Response(null, { status: 410 });
     if (name === "init.mp4") return new Response(FILLER_INIT.data);
     let index = Number.parseInt(url.searchParams.get("from") ?? url.searchParams.get("_HLS_msn") ?? name, 10);
+    if (name === "push" && this.push) return this.push.respond(url, signal);
     if (name === "push") {
       index = Math.max(index, findNewestIndex() - WINDOW_PARTS);
       const pull = async (controller: ReadableStreamDefaultController) => {

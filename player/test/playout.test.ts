@@ -1,17 +1,19 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { ClusterClock } from "../src/clock.js";
-import { encodeFiller, encodeFragment, FILLER_INIT, readSamples } from "../src/fmp4.js";
-import { type Part, Playout } from "../src/playout.js";
-import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES, TRACK_VIDEO_0 } from "../src/protocol.js";
+import { encodeFiller, encodeFragment, FILLER_INIT, readSamples, readTiming } from "../src/fmp4.js";
+import { Playout } from "../src/playout.js";
+import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES, TRACK_VIDEO_0, VIDEO_TIMESCALE } from "../src/protocol.js";
+import type { VideoSpan } from "../src/video-queue.js";
 import { installBrowser } from "./mock-browser.js";
 
 /** A sample with one NAL unit, of type 1. */
 const NON_IDR_SLICE = Uint8Array.of(0, 0, 0, 1, 1);
 
-function createPart(track: number, index: number, keyframe: boolean): Part {
+function createPart(track: number, index: number, keyframe: boolean): VideoSpan {
   const [start, end] = [200 * index, 200 * (index + 1)];
-  return { track, index, start, end, keyframe, offset: 0, init: FILLER_INIT, data: encodeFiller(start, end) };
+  const data = encodeFiller(start, end);
+  return { ...readTiming(data, VIDEO_TIMESCALE), track, index, ordinal: index, keyframe, init: FILLER_INIT, data };
 }
 
 function startPlayout(context: TestContext) {

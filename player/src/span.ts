@@ -1,0 +1,50 @@
+// The unit of playout: consecutive frames of one track, from a part or from a chunk. Times are in ms.
+import { encodeFragment, type Init, readSamples, readTimescale, readTiming, type Timing } from "./fmp4.js";
+import type { Bytes } from "./protocol.js";
+
+/** Rounding error between timelines in different timescales. */
+export const TOLERANCE = 1;
+
+/** Its track is TRACK_ENTRIES, and it has no data, in the clock of a channel without audio. */
+export interface Span extends Timing {
+  track: number;
+  /** For a chunk, the lowest index of a part that can have its first frame. */
+  index: number;
+  init: Init;
+  data: Bytes;
+  /** Set only for a chunk. */
+  chunk?: {
+    captureTime: number;
+    /** The value of audio_after or video_after with which a response continues after the chunk. */
+    nextPosition: string;
+  };
+}
+
+/** A span of the master clock. */
+export interface AudioSpan extends Span {
+  captureTime: number;
+  /** True if the origin wrote it while the host was silent. */
+  hold: boolean;
+  /** The discontinuity sequence number, over LL-HLS. */
+  discontinuity?: number;
+}
+
+/** Returns span without its first count frames, of which it must have more. */
+export function dropFrames<Kind extends Span>(span: Kind, count: number): Kind {
+  if (count === 0) return span;
+  const { start, samples } = readSamples(span.data);
+  const keptStart = samples.slice(0, count).reduce((time, { duration }) => time + duration, start);
+  const data = encodeFragment(keptStart, samples.slice(count));
+  return { ...span, ...readTiming(data, readTimescale(span.init.data)), data };
+}
+
+/** Returns the frames of span that lie mostly after position, or undefined if it has none. */
+export function trimAudio(span: AudioSpan, position: number): AudioSpan | undefined {
+  if (span.end <= position + TOLERANCE || span.end === span.start) return undefined;
+  if (span.start >= position - TOLERANCE) return span;
+  const frameCount = span.frames.length;
+  const count = Math.round(((position - span.start) * frameCount) / (span.end - span.start));
+  if (frameCount > 0 && count === frameCount) return undefined;
+  const trimmed = frameCount > 0 ? dropFrames(span, count) : { ...span, start: position };
+  return { ...trimmed, captureTime: span.captureTime + trimmed.start - span.start };
+}

@@ -1,0 +1,78 @@
+// Merges the video of overlapping streams into one decodable sequence, in which each frame occurs once. Times are in ms.
+import type { FrameTime } from "./fmp4.js";
+import { PART_DURATION } from "./planner.js";
+import { dropFrames, type Span, TOLERANCE } from "./span.js";
+import type { Stream } from "./stream.js";
+import type { VideoSpan } from "./video-queue.js";
+
+export class VideoCursor {
+  /** The rendition of the last frame, or 0. */
+  track = 0;
+  /** The value of video_after that continues track, or "". */
+  nextPosition = "";
+  /** True from a gap in the video until more of it arrives. */
+  hasGap = false;
+  #lastFrame: FrameTime | undefined;
+  #end = -Infinity;
+  #ordinal = 0;
+  /** B-frames delay the display of all video by the keyframe's composition offset. */
+  #reorderDelay = 0;
+
+  /** nextIndex is the first index whose part the viewer lacks, wholly or in part. */
+  constructor(public nextIndex: number) {}
+
+  /** The decode time of the last frame. */
+  get decodeTime(): number {
+    return this.#lastFrame?.decodeTime ?? -Infinity;
+  }
+
+  /** Reports whether the viewer has every frame before the next one of stream. */
+  #isConnected(stream: Stream): boolean {
+    return stream.video === this.track && !stream.hasVideoGap && stream.videoDecodeTime <= this.decodeTime + TOLERANCE;
+  }
+
+  /** Records that stream omits video up to the index to. */
+  observeGap(stream: Stream, to: number): void {
+    this.hasGap ||= stream.video === this.track && (to > this.nextIndex || stream.videoDecodeTime === this.decodeTime);
+    stream.hasVideoGap = true;
+  }
+
+  /** Reports whether video is missing before span. */
+  hasHoleBefore(span: Span): boolean {
+    return span.index > this.nextIndex && span.start - this.#end > PART_DURATION / 2;
+  }
+
+  /** Returns the new frames of span, the next of stream, or undefined if none can be decoded. startsTrack selects span's rendition. */
+  advance(stream: Stream, span: Span, startsTrack: boolean): VideoSpan | undefined {
+    // A gap does not revoke the chunks of its indexes, and the edge continues those only if no frame is missing.
+    if (span.chunk && !span.keyframe) stream.hasVideoGap = false;
+    const knownCount = startsTrack ? 0 : this.#countKnownFrames(span);
+    const isDecodable = startsTrack || this.#isConnected(stream) || (span.keyframe && span.track === this.track);
+    const isContinuation = !startsTrack && (knownCount > 0 || this.#isConnected(stream));
+    const isNew = isDecodable && knownCount < span.frames.length;
+    if (isNew) [this.track, this.#lastFrame, this.#end, this.hasGap] = [span.track, span.frames.at(-1), span.end, false];
+    if (startsTrack) [this.nextIndex, this.nextPosition] = [span.index, ""];
+    // Known frames can have another decode time in a part than in a chunk.
+    const lastTime = span.frames.at(-1)?.decodeTime ?? stream.videoDecodeTime;
+    stream.videoDecodeTime = knownCount === span.frames.length && knownCount > 0 ? Math.min(lastTime, this.decodeTime) : lastTime;
+    stream.hasVideoGap &&= span.frames.length === 0;
+    if (this.#isConnected(stream)) this.nextIndex = Math.max(this.nextIndex, span.chunk ? span.index : span.index + 1);
+    if (!isNew) return undefined;
+    if (span.chunk) this.nextPosition = span.chunk.nextPosition;
+    const frames = dropFrames(span, knownCount);
+    if (frames.keyframe) this.#reorderDelay = frames.offset;
+    this.#ordinal += isContinuation ? 1 : 2;
+    return { ...frames, start: frames.start + this.#reorderDelay, end: frames.end + this.#reorderDelay, ordinal: this.#ordinal };
+  }
+
+  /** Returns the number of frames at the start of span that are not after the last frame. */
+  #countKnownFrames({ track, frames }: Span): number {
+    const last = this.#lastFrame;
+    if (!last || track !== this.track) return 0;
+    // A frame has one presentation time in every copy.
+    const position = frames.findIndex(
+      ({ presentationTime }) => Math.abs(presentationTime - last.presentationTime) < TOLERANCE / 2,
+    );
+    return position >= 0 ? position + 1 : frames.filter(({ decodeTime }) => decodeTime < last.decodeTime).length;
+  }
+}

@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { closeDecodeGap, encodeFragment, FILLER_INIT, readTiming } from "../src/fmp4.js";
+import { Player, type PlayerOptions } from "../src/player.js";
+import { TRACK_AUDIO, TRACK_VIDEO_0, VIDEO_TIMESCALE } from "../src/protocol.js";
+import { trimAudio } from "../src/span.js";
+import { installBrowser } from "./mock-browser.js";
+import { MockEdges } from "./mock-edge.js";
+import { CHUNK_AGE, FRAME_DURATION, listFrames, MockPush } from "./mock-push.js";
+
+/** Plays a show with two renditions at the site west-1 for 6 s. */
+async function startPlayer(context: TestContext, protocol: PlayerOptions["protocol"], push = new MockPush()) {
+  const { element, advanceTime } = installBrowser(context);
+  const edges = Object.assign(new MockEdges(), { push, videoBitrates: [2000, 1000] });
+  context.mock.method(globalThis, "fetch", (url: string, { signal }: Request) => edges.handleRequest(new URL(url), signal));
+  const player = new Player(element, { edgeUrls: ["http://west-1"], protocol, minDelay: 1 });
+  player.load("show");
+  await advanceTime(6000);
+  /** Asserts that each SourceBuffer got every frame once, up to the age maxAge. */
+  const assertCompleteFrames = (maxAge: number, kinds: ("audio" | "video")[] = ["audio", "video"]) => {
+    for (const kind of kinds) {
+      const numbers = listFrames(element.source[kind].appended).map(({ number }) => number);
+      const [first = 0, last = 0] = [numbers[0], numbers.at(-1)];
+      assert.deepEqual(
+        numbers,
+        numbers.map((_, offset) => first + offset),
+        kind,
+      );
+      assert.ok(first * FRAME_DURATION <= 10_000, `${kind} starts with frame ${first}`);
+      assert.ok(performance.now() - last * FRAME_DURATION <= maxAge, `${kind} ends with frame ${last}`);
+    }
+  };
+  return { player, element, edges, push, advanceTime, assertCompleteFrames };
+}
+
+const MAX_CHUNK_AGE = CHUNK_AGE + 2 * FRAME_DURATION;
+
+for (const protocol of ["push", "push-single"] as const) {
+  test(`${protocol} appends each chunk on arrival`, async (context) => {
+    const { player, assertCompleteFrames } = await startPlayer(context, protocol);
+    assertCompleteFrames(MAX_CHUNK_AGE);
+    assert.equal(player.status.rung, "v0");
+  });
+
+  test(`${protocol} continues at its next frame after a move and after a silent failure`, async (context) => {
+    const { player, edges, push, advanceTime, assertCompleteFrames } = await startPlayer(context, protocol);
+    push.moves.set("west-1", "http://west-2");
+    await advanceTime(1075);
+    assert.equal(player.status.edgeUrl, "http://west-2");
+    const queries = edges.requests.filter(({ host, pathname }) => host === "west-2" && pathname.endsWith("/push")).join();
+    for (const name of ["audio_after", "video_after"]) assert.match(queries, new RegExp(`${name}=7\\.39\\d\\.15\\d{6}&`));
+    assertCompleteFrames(MAX_CHUNK_AGE);
+    push.moves.clear();
+    push.silentSites.add("west-2");
+    await advanceTime(3000);
+    assert.notEqual(player.status.edgeUrl, "http://west-2");
+    assertCompleteFrames(MAX_CHUNK_AGE, ["audio"]);
+    assert.equal(player.status.rung, "v0");
+  });
+
+  for (const phase of [0, 50, 100, 150]) {
+    test(`${protocol} omits the frames of whole parts that chunks delivered, at phase ${phase} ms`, async (context) => {
+      const { player, push, advanceTime, assertCompleteFrames } = await startPlayer(context, protocol);
+      push.sitesWithoutChunks.add("west-2");
+      await advanceTime(phase);
+      push.moves.set("west-1", "http://west-2");
+      await advanceTime(8000);
+      assertCompleteFrames(500);
+      push.moves.clear();
+      push.moves.set("west-2", "http://west-3");
+      await advanceTime(2000);
+      assert.equal(player.status.edgeUrl, "http://west-3");
+      assertCompleteFrames(MAX_CHUNK_AGE);
+    });
+  }
+
+  test(`${protocol} changes its rendition between two chunks`, async (context) => {
+    const { element, push, advanceTime, assertCompleteFrames } = await startPlayer(context, protocol);
+    push.available &= ~(1 << TRACK_VIDEO_0);
+    await advanceTime(3000);
+    assert.equal(listFrames(element.source.video.appended).at(-1)?.track, TRACK_VIDEO_0 + 1);
+    assertCompleteFrames(MAX_CHUNK_AGE);
+  });
+}
+
+function encodeFrames(start: number, frameCount: number) {
+  const sample = { duration: 1800, flags: 0, offset: 900, data: Uint8Array.of(1) };
+  return encodeFragment(start * 90, Array(frameCount).fill(sample));
+}
+
+test("a frame that is later than predicted continues the decode times and keeps its presentation time", () => {
+  const { frames, end } = readTiming(closeDecodeGap(encodeFrames(0, 1), encodeFrames(100, 2)), VIDEO_TIMESCALE);
+  assert.deepEqual(frames, [
+    { decodeTime: 20, presentationTime: 110 },
+    { decodeTime: 120, presentationTime: 130 },
+  ]);
+  assert.equal(end, 140);
+  const early = encodeFrames(15, 1);
+  assert.equal(closeDecodeGap(encodeFrames(0, 1), early), early);
+});
+
+test("audio keeps the frames that lie mostly after a position", () => {
+  const data = encodeFrames(100, 3);
+  const span = {
+    ...readTiming(data, VIDEO_TIMESCALE),
+    track: TRACK_AUDIO,
+    index: 0,
+    init: FILLER_INIT,
+    data,
+    captureTime: 5000,
+    hold: false,
+  };
+  const captureTimes = [0, 100, 109, 111, 140, 151, 160].map((position) => trimAudio(span, position)?.captureTime);
+  assert.deepEqual(captureTimes, [5000, 5000, 5000, 5020, 5040, undefined, undefined]);
+});
