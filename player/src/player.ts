@@ -4,6 +4,7 @@ import { EventQueue, MAX_EVENT_AGE } from "./event-queue.js";
 import { EventRecovery } from "./event-recovery.js";
 import { addJitter } from "./failover.js";
 import { isSupported, Playout } from "./playout.js";
+import { type Preload, PreloadSet, type Viewing } from "./preload.js";
 import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
 import { type ChannelSource, explainJoinError, fetchEventPage, joinChannel, type LiveSession, sleep } from "./session.js";
@@ -82,6 +83,12 @@ export class Player {
   readonly #clock = new ClusterClock();
   readonly #emitter = new EventTarget();
   readonly #sessionId = Math.random().toString(36).slice(2);
+  readonly #preloads = new PreloadSet({
+    clock: this.#clock,
+    findJoin: (channel) => [this.#viewer?.router.edge.url ?? this.#edgeUrls[0] ?? "", this.#formatJoinQuery(channel, false)],
+    createViewing: (source, session, events) => this.#createViewing(source, session, events, Infinity),
+    measureSpareBitrate: () => this.#viewer?.measureSpareBitrate() ?? Infinity,
+  });
   #controller = new AbortController();
   #state: PlayerState = "idle";
   /** The last loaded channel, when it was closed, and the first index that it has not received. */
@@ -131,16 +138,18 @@ export class Player {
     }
     const isReconnect = previous !== undefined && this.#viewer !== undefined;
     this.#closeChannel();
-    if (!previous || performance.now() - this.#closeTime > MAX_EVENT_AGE) {
-      [this.#events, this.#recovery] = [new EventQueue(), new EventRecovery()];
+    const preload = this.#preloads.remove(channel, token);
+    if (preload || !previous || performance.now() - this.#closeTime > MAX_EVENT_AGE) {
+      [this.#events, this.#recovery] = [preload?.events ?? new EventQueue(), new EventRecovery()];
       this.#resumeIndex = Infinity;
     }
     this.#state = "joining";
+    this.#controller = preload?.controller ?? new AbortController();
     const { signal } = this.#controller;
     const timer = setInterval(() => this.#update(), TICK_INTERVAL);
     signal.addEventListener("abort", () => clearInterval(timer));
-    this.#source = { channel, token, clock: this.#clock, signal };
-    this.#playChannel(this.#source, isReconnect).catch((error: Error) => {
+    this.#source = preload?.source ?? { channel, token, clock: this.#clock, signal };
+    this.#playChannel(this.#source, isReconnect, preload).catch((error: Error) => {
       if (signal.aborted) return;
       this.#closeChannel();
       this.#state = "failed";
@@ -149,8 +158,17 @@ export class Player {
     });
   }
 
-  /** Stops playing, and releases the connections and the element. */
+  /**
+   * Receives the lowest rendition of channel for 30 s, so that load starts it without a round trip. Calling it again renews
+   * that time. At most two channels are preloaded, and only while the link has room for them. Failures are left to load.
+   */
+  preload(channel: string, token?: string): void {
+    if (isSupported() && (channel !== this.#source?.channel || this.#source.signal.aborted)) this.#preloads.add(channel, token);
+  }
+
+  /** Stops playing and preloading, and releases the connections and the element. */
   stop(): void {
+    this.#preloads.clear();
     this.#closeChannel();
     this.#state = "idle";
     this.#element.removeAttribute("src");
@@ -182,7 +200,7 @@ export class Player {
   }
 
   /** Joins again after each show, new timeline and decode error. */
-  async #playChannel(source: ChannelSource, isReconnect: boolean): Promise<never> {
+  async #playChannel(source: ChannelSource, isReconnect: boolean, preload?: Preload): Promise<never> {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
     const onWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
       if (source.signal.aborted) return;
@@ -193,13 +211,21 @@ export class Player {
     };
     for (;;) {
       const joinTime = performance.now();
-      const admission = isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "";
-      const session = await joinChannel(source, this.#edgeUrls, admission + this.#formatCmcd(source.channel), onWaiting);
+      let viewing = await preload?.take();
+      preload = undefined;
+      const session =
+        viewing?.session ??
+        (await joinChannel(source, this.#edgeUrls, this.#formatJoinQuery(source.channel, isReconnect), onWaiting));
       source.signal.throwIfAborted();
       // A join that continues at the last edge keeps the site of the first one.
       if (!this.#siteReturn || (!isReconnect && session.edge.url !== this.#edgeUrls[0]))
         this.#siteReturn = new SiteReturn(session.edge);
-      const reason = await this.#playSession(source, session, joinTime);
+      viewing ??= this.#createViewing(source, session, this.#events, this.#resumeIndex);
+      viewing.playout.attach(joinTime);
+      this.#reporter = new Reporter(source, session);
+      [this.#viewer, this.#playout, this.#state] = [viewing.viewer, viewing.playout, "joining"];
+      this.#update();
+      const reason = await viewing.ended;
       if (reason instanceof StatusError && reason.status === 401) throw reason;
       isReconnect = !(reason instanceof StatusError);
       if (!isReconnect) await this.#finishShow(source.signal);
@@ -220,40 +246,38 @@ export class Player {
     if (!signal.aborted) this.#emitEvents(Infinity);
   }
 
-  /** Resolves with the reason for which the session cannot go on. */
-  #playSession(source: ChannelSource, session: LiveSession, joinTime: number): Promise<unknown> {
-    return new Promise((resolve) => {
-      const onEnd = (reason: unknown) => {
-        viewer.close();
-        resolve(reason);
-      };
-      const { width, height } = session.tracks?.find(({ name }) => name.startsWith("v")) ?? {};
-      const playout = new Playout({
-        element: this.#element,
-        clock: this.#clock,
-        minDelay: this.#options.minDelay ?? 0,
-        joinTime,
-        audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
-        hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
-        videoSize: width && height ? { width, height } : undefined,
-        onError: onEnd,
-      });
-      const viewer = new Viewer({
-        source,
-        session,
-        playout,
-        protocol: this.#options.protocol ?? "auto",
-        initialBandwidth: this.#bandwidth,
-        resumeIndex: this.#resumeIndex,
-        maxBitrate: this.#options.maxBitrate,
-        formatCmcd: () => this.#formatCmcd(source.channel),
-        events: this.#events,
-        onEnd,
-      });
-      this.#reporter = new Reporter(source, session);
-      [this.#viewer, this.#playout, this.#state] = [viewer, playout, "joining"];
-      this.#update();
+  #createViewing(source: ChannelSource, session: LiveSession, events: EventQueue, resumeIndex: number): Viewing {
+    let resolveEnded: (reason: unknown) => void;
+    const ended = new Promise((resolve) => {
+      resolveEnded = resolve;
     });
+    const onEnd = (reason: unknown) => {
+      viewer.close();
+      resolveEnded(reason);
+    };
+    const { width, height } = session.tracks?.find(({ name }) => name.startsWith("v")) ?? {};
+    const playout = new Playout({
+      element: this.#element,
+      clock: this.#clock,
+      minDelay: this.#options.minDelay ?? 0,
+      audioCodec: session.tracks?.find(({ name }) => name === "audio")?.codec,
+      hasVideo: session.tracks?.some(({ name }) => name.startsWith("v")) ?? false,
+      videoSize: width && height ? { width, height } : undefined,
+      onError: onEnd,
+    });
+    const viewer = new Viewer({
+      source,
+      session,
+      playout,
+      protocol: this.#options.protocol ?? "auto",
+      initialBandwidth: this.#viewer?.ladder.bandwidth ?? this.#bandwidth,
+      resumeIndex,
+      maxBitrate: this.#options.maxBitrate,
+      formatCmcd: () => this.#formatCmcd(source.channel),
+      events,
+      onEnd,
+    });
+    return { session, viewer, playout, ended };
   }
 
   #closeSession(): void {
@@ -272,7 +296,6 @@ export class Player {
     this.#closeSession();
     if (!this.#source?.signal.aborted) this.#closeTime = performance.now();
     this.#controller.abort();
-    this.#controller = new AbortController();
   }
 
   #emitEvents(programTime: number): void {
@@ -308,23 +331,30 @@ export class Player {
     this.#emitEvents(status.state === "offline" ? Infinity : (status.programTime ?? 0));
   }
 
+  #formatJoinQuery(channel: string, isReconnect: boolean): string {
+    return (isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "") + this.#formatCmcd(channel);
+  }
+
   /** Returns the CMCD query parameter (CTA-5004). Keys are in alphabetical order, and sizes in the specified units. */
   #formatCmcd(channel: string): string {
+    const encodeFields = (fields: (string | false | undefined)[]) => `CMCD=${encodeURIComponent(fields.filter(Boolean).join())}`;
+    const [contentId, sessionId] = [`cid=${JSON.stringify(channel)}`, `sid="${this.#sessionId}"`];
+    if (channel !== this.#source?.channel) return encodeFields([contentId, sessionId, "st=l", "su"]);
     const { delay, bandwidth, bitrate } = this.status;
     const roundToHundreds = (value: number) => Math.round(value / 100) * 100;
     const fields = [
       this.#playout?.hasStarted && `bl=${roundToHundreds(this.#playout.bufferLength)}`,
       bitrate > 0 && `br=${Math.round(bitrate / 1000)}`,
       this.#hasStarved && "bs",
-      `cid=${JSON.stringify(channel)}`,
+      contentId,
       delay !== undefined && `ltc=${Math.round(delay)}`,
       bandwidth > 0 && `mtp=${roundToHundreds(bandwidth / 1000)}`,
-      `sid="${this.#sessionId}"`,
+      sessionId,
       "st=l",
       !this.#playout?.hasStarted && "su",
     ];
     this.#hasStarved = false;
-    return `CMCD=${encodeURIComponent(fields.filter(Boolean).join())}`;
+    return encodeFields(fields);
   }
 
   #emit<Name extends keyof PlayerEvents>(name: Name, detail: PlayerEvents[Name]): void {

@@ -39,8 +39,6 @@ export interface PlayoutOptions {
   element: HTMLMediaElement;
   clock: ClusterClock;
   minDelay: number;
-  /** When the viewer asked to join. */
-  joinTime: number;
   audioCodec: string | undefined;
   hasVideo: boolean;
   videoSize?: DisplaySize | undefined;
@@ -77,6 +75,7 @@ export class Playout {
   #audioBuffer: TrackBuffer | undefined;
   #video: VideoQueue | undefined;
   #isOpen = false;
+  #joinTime = 0;
   #audio: AudioSpan[] = [];
   #pendingAudio: AudioSpan[] = [];
   /** Video that arrives before the MediaSource opens. */
@@ -101,6 +100,11 @@ export class Playout {
   constructor(options: PlayoutOptions) {
     this.#options = options;
     this.pacer = new Pacer(options.minDelay);
+  }
+
+  /** Takes the element over. Until then only the latest spans are kept. joinTime is when the viewer asked for the channel. */
+  attach(joinTime: number): void {
+    this.#joinTime = joinTime;
     this.#openSource();
   }
 
@@ -122,9 +126,11 @@ export class Playout {
       if (hasVideo) this.#video = new VideoQueue(new TrackBuffer(source, "video", FILLER_INIT.codec, onError), videoSize);
       for (const span of this.#earlyVideo.splice(0)) this.#video?.add(span, false);
       this.#isOpen = true;
+      this.update(performance.now());
     };
     source.addEventListener("sourceopen", openBuffers, { signal, once: true });
     element.addEventListener("error", () => onError(new Error(`media element failed: ${element.error?.message}`)), { signal });
+    element.addEventListener("loadedmetadata", () => this.update(performance.now()), { signal });
     element.addEventListener("waiting", () => this.#handleWaiting(), { signal });
     // ManagedMediaSource opens only on an element that cannot be played remotely.
     if (!("MediaSource" in globalThis)) element.disableRemotePlayback = true;
@@ -159,7 +165,7 @@ export class Playout {
 
   /** The playhead on the timeline. */
   get position(): number {
-    return this.#seekTarget ?? this.#options.element.currentTime * 1000;
+    return this.#seekTarget ?? (this.#source ? this.#options.element.currentTime * 1000 : 0);
   }
 
   /** The audio span at the playhead. */
@@ -255,7 +261,7 @@ export class Playout {
     URL.revokeObjectURL(this.#sourceUrl);
   }
 
-  /** Bounds the spans that wait for the MediaSource, which does not open in a background tab. */
+  /** Bounds the spans that wait for the MediaSource, which a preload lacks and which does not open in a background tab. */
   #discardStaleParts(newest: AudioSpan): void {
     const oldest = newest.start - MAX_DELAY;
     this.#audio = this.#audio.filter(({ end }) => end > oldest);
@@ -339,7 +345,7 @@ export class Playout {
   }
 
   #tryStart(now: number, newest: AudioSpan): void {
-    const { element, clock, joinTime } = this.#options;
+    const { element, clock } = this.#options;
     const video = this.#video?.ranges ?? [];
     if (element.readyState < element.HAVE_METADATA && video.length > 0) return;
     const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
@@ -375,7 +381,7 @@ export class Playout {
       const isReady =
         (this.isLive || (this.pacer.keepsReserve && hasVideo)) &&
         this.#findTargetPosition(now, newest, this.pacer.minTarget) > first;
-      if (!isReady && now < Math.max(joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
+      if (!isReady && now < Math.max(this.#joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
       if (position - first < MIN_SKIP / 3 && first < newest.end) position = first;
     }
     if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) this.#seekTo(position);

@@ -51,6 +51,7 @@ const OUTAGE_BACKLOG = 500;
 const PROBE_TIMEOUT = 330;
 /** Over HTTP/2 the rest of a cancelled probe still arrives, before the audio. This lets the audio catch up. */
 const FAILED_PROBE_INTERVAL = 3000;
+const SPARE_HEADROOM = 1.5;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
 const AVAILABILITY_REFRESH_INTERVAL = 1500;
@@ -92,6 +93,8 @@ export class Viewer implements RouterHost {
   audioResumeTime: number;
   available = 0;
   degraded = false;
+  /** Selects the lowest rendition, in one response, until playback starts. */
+  isPreloading = false;
   /** The edge that delivered the newest entry or the show's end, so it is not cut off from the replicas. */
   entryEdgeUrl: string;
 
@@ -162,7 +165,8 @@ export class Viewer implements RouterHost {
 
   /** The track that the ladder requests, or 0. */
   get #selectedVideo(): number {
-    return this.ladder.rendition === AUDIO_ONLY ? 0 : TRACK_VIDEO_0 + this.ladder.rendition;
+    const { rendition, lowest } = this.ladder;
+    return rendition === AUDIO_ONLY ? 0 : TRACK_VIDEO_0 + (this.isPreloading ? lowest : rendition);
   }
 
   /** Whether a stream delivers the current rendition. */
@@ -190,7 +194,7 @@ export class Viewer implements RouterHost {
       }
       this.router.isInOutage &&= !playout.isPlaying;
       const video = this.router.isInOutage ? 0 : this.#selectedVideo;
-      const isCombined = !video || this.protocol === "push-single";
+      const isCombined = !video || this.protocol === "push-single" || (this.isPreloading && this.protocol === "push");
       const separate = [
         { hasAudio: false, video },
         { hasAudio: true, video: 0 },
@@ -202,7 +206,15 @@ export class Viewer implements RouterHost {
     playout.isVideoInterrupted = this.#cursor.hasGap || !this.#isFed;
     playout.pacer.keepsReserve = this.ladder.needsReserve(now) || this.lacksAllVideo;
     playout.update(now);
-    if (playout.hasStarted) this.ladder.startPlayout();
+    if (!playout.hasStarted) return;
+    this.ladder.startPlayout();
+    this.isPreloading = false;
+  }
+
+  /** Returns the bit/s that the link has left beside the viewer's rendition and its keyframes. */
+  measureSpareBitrate(): number {
+    if (this.lacksAllVideo || (!this.#selectedVideo && this.declaredVideo !== 0)) return -Infinity;
+    return (this.ladder.bandwidth || Infinity) - SPARE_HEADROOM * this.#getTotalBitrate(this.#selectedVideo);
   }
 
   /** Closes all streams. Buffered media plays on. */

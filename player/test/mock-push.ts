@@ -86,7 +86,10 @@ export class MockPush {
   /** The bits of the available tracks. */
   available = 0xff;
 
-  respond({ host, searchParams: query }: URL, signal: AbortSignal): Response {
+  readonly responses: { channel: string | undefined; signal: AbortSignal }[] = [];
+
+  respond({ host, pathname, searchParams: query }: URL, signal: AbortSignal): Response {
+    this.responses.push({ channel: pathname.split("/")[2], signal });
     const hasChunks = query.has("chunks") && !this.sitesWithoutChunks.has(host);
     let nextEntry = Number(query.get("from"));
     const cursors = (query.get("tracks") ?? "").split(",").map((name) => {

@@ -83,6 +83,58 @@ for (const protocol of ["push", "push-single"] as const) {
   });
 }
 
+function countRequests(edges: MockEdges, path: string): number {
+  return edges.requests.filter(({ pathname }) => pathname === `/live/${path}`).length;
+}
+
+test("a preloaded channel starts without a request, on its lowest rendition, and then steps up", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "auto");
+  player.preload("next");
+  await advanceTime(5000);
+  assert.deepEqual([countRequests(edges, "next/session"), countRequests(edges, "next/push")], [1, 1]);
+  edges.roundTrip = 200;
+  player.load("next");
+  await advanceTime(50);
+  assert.deepEqual([player.status.state, player.status.rung], ["playing", "v1"]);
+  await advanceTime(3000);
+  assert.deepEqual([player.status.rung, countRequests(edges, "next/session")], ["v0", 1]);
+});
+
+test("preloads end after their timeout, at a third channel, at a stop and on audio-only", async (context) => {
+  const { player, push, advanceTime } = await startPlayer(context, "push-single");
+  const listOpenChannels = () => push.responses.filter(({ signal }) => !signal.aborted).map(({ channel }) => channel);
+  for (const channel of ["show", "a", "b", "c"]) player.preload(channel);
+  await advanceTime(20_000);
+  assert.deepEqual(listOpenChannels(), ["show", "b", "c"]);
+  player.preload("b");
+  await advanceTime(15_000);
+  assert.deepEqual(listOpenChannels(), ["show", "b"]);
+  player.stop();
+  assert.deepEqual(listOpenChannels(), []);
+  player.load("show");
+  player.preload("a");
+  await advanceTime(2000);
+  push.available = 1 << TRACK_AUDIO;
+  await advanceTime(6000);
+  assert.deepEqual(listOpenChannels(), ["show"]);
+});
+
+test("load joins anew after a preload that failed or had another token", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "auto");
+  edges.rejections.set("west-1", 401);
+  player.preload("a");
+  await advanceTime(100);
+  edges.rejections.clear();
+  player.preload("b", "expired");
+  for (const channel of ["a", "b"]) {
+    await advanceTime(1000);
+    player.load(channel);
+    await advanceTime(2000);
+    assert.equal(player.status.state, "playing");
+  }
+  assert.deepEqual([countRequests(edges, "a/session"), countRequests(edges, "b/session")], [2, 1]);
+});
+
 function encodeFrames(start: number, frameCount: number) {
   const sample = { duration: 1800, flags: 0, offset: 900, data: Uint8Array.of(1) };
   return encodeFragment(start * 90, Array(frameCount).fill(sample));
