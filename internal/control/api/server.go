@@ -66,7 +66,7 @@ func (s *Server) Run(ctx context.Context) error {
 			if !strings.Contains(pattern, " /v1/nodes") && !strings.Contains(pattern, " /v1/sites") {
 				handler = s.requireClock(handler)
 			}
-			routes.Handle(pattern, s.requireScope(scope, handler))
+			routes.Handle(pattern, s.auditChange(pattern, s.requireScope(scope, handler)))
 		}
 	}
 	root := http.NewServeMux()
@@ -92,10 +92,10 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 			"POST /v1/channels":                   s.createChannel,
 			"PATCH /v1/channels/{id}":             s.updateChannel,
 			"DELETE /v1/channels/{id}":            s.deleteChannel,
-			"POST /v1/channels/{id}/end":          s.endChannel,
 			"POST /v1/channels/{id}/stream-key":   s.rotateStreamKey,
 			"DELETE /v1/channels/{id}/stream-key": s.revokeStreamKey,
 		},
+		auth.ScopeEnd:    {"POST /v1/channels/{id}/end": s.endChannel},
 		auth.ScopeEvents: {"POST /v1/channels/{id}/events": s.createEvent},
 		auth.ScopePlayback: {
 			"POST /v1/channels/{id}/playback-tokens":              s.createPlaybackToken,

@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,22 +21,28 @@ const (
 	ScopeEvents     Scope = "events"
 	ScopePlayback   Scope = "playback"
 	ScopeRecordings Scope = "recordings"
+	ScopeEnd        Scope = "end"
 	ScopeChannels   Scope = "channels"
 	ScopePlacement  Scope = "placement"
 	ScopeCluster    Scope = "cluster"
 )
 
-var allScopes = []Scope{ScopeRead, ScopeEvents, ScopePlayback, ScopeRecordings, ScopeChannels, ScopePlacement, ScopeCluster}
+var allScopes = []Scope{ScopeRead, ScopeEvents, ScopePlayback, ScopeRecordings, ScopeEnd, ScopeChannels, ScopePlacement, ScopeCluster}
 
-// scopesPrefix starts the word that limits the token before it.
-const scopesPrefix = "scopes="
+// These start the words that limit and name the token before them.
+const (
+	scopesPrefix = "scopes="
+	namePrefix   = "name="
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
 type apiToken struct {
-	secret string
-	scopes []Scope
+	secret, name string
+	scopes       []Scope
 }
 
-// APITokens is a file like Secrets, in which a line may end with a word such as "scopes=read,events".
+// APITokens is a file like Secrets, in which a line may end with words such as "name=shop" and "scopes=read,events".
 type APITokens struct {
 	tokens *pki.Reloader[[]apiToken]
 }
@@ -54,21 +62,11 @@ func parseAPITokens(path, content string) (tokens []apiToken, err error) {
 		if len(words) == 0 {
 			continue
 		}
-		token := apiToken{secret: words[0], scopes: allScopes}
-		// A mistyped word must not leave a token with every scope, or become a token itself.
-		if len(words) > 2 || strings.Contains(token.secret, scopesPrefix) || len(words) == 2 && !strings.HasPrefix(words[1], scopesPrefix) {
-			return nil, fmt.Errorf("%s: line %d must be a token, optionally followed by a space and %sNAME,NAME", path, index+1, scopesPrefix)
-		}
-		if err := validateSecret(path, len(tokens), token.secret); err != nil {
+		token, err := parseAPIToken(words, index+1)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		} else if err := validateSecret(path, len(tokens), token.secret); err != nil {
 			return nil, err
-		}
-		if len(words) == 2 {
-			token.scopes = nil
-			for name := range strings.SplitSeq(strings.TrimPrefix(words[1], scopesPrefix), ",") {
-				if token.scopes = append(token.scopes, Scope(name)); !slices.Contains(allScopes, Scope(name)) {
-					return nil, fmt.Errorf("%s: line %d: scope %.16q must be one of %q", path, index+1, name, allScopes)
-				}
-			}
 		}
 		tokens = append(tokens, token)
 	}
@@ -76,6 +74,49 @@ func parseAPITokens(path, content string) (tokens []apiToken, err error) {
 		return nil, fmt.Errorf("%s has no secret", path)
 	}
 	return tokens, nil
+}
+
+func parseAPIToken(words []string, lineNumber int) (apiToken, error) {
+	token := apiToken{secret: words[0]}
+	// A mistyped word must not leave a token with every scope, or become a token itself.
+	errSyntax := fmt.Errorf("line %d must be a token, optionally followed by a space and %sNAME,NAME, and by %sNAME", lineNumber, scopesPrefix, namePrefix)
+	if strings.Contains(token.secret, scopesPrefix) || strings.HasPrefix(token.secret, namePrefix) {
+		return token, errSyntax
+	}
+	for _, word := range words[1:] {
+		if name, found := strings.CutPrefix(word, namePrefix); found && token.name == "" {
+			if token.name = name; !namePattern.MatchString(name) {
+				return token, fmt.Errorf("line %d: the name must be 1 to 64 letters, digits or characters of %q, and start with a letter or digit", lineNumber, "._@-")
+			}
+			continue
+		}
+		names, found := strings.CutPrefix(word, scopesPrefix)
+		if !found || token.scopes != nil {
+			return token, errSyntax
+		}
+		for name := range strings.SplitSeq(names, ",") {
+			if token.scopes = append(token.scopes, Scope(name)); !slices.Contains(allScopes, Scope(name)) {
+				return token, fmt.Errorf("line %d: scope %.16q must be one of %q", lineNumber, name, allScopes)
+			}
+		}
+	}
+	if token.scopes == nil {
+		token.scopes = allScopes
+	} else if slices.Contains(token.scopes, ScopeChannels) {
+		token.scopes = append(token.scopes, ScopeEnd)
+	}
+	token.name = cmp.Or(token.name, fmt.Sprintf("line %d", lineNumber))
+	return token, nil
+}
+
+// FindName returns the name of candidate, which is its line number if the file gives none, or "" if it is no token.
+func (a *APITokens) FindName(candidate string) (name string) {
+	for _, token := range a.tokens.Get() {
+		if subtle.ConstantTimeCompare([]byte(token.secret), []byte(candidate)) == 1 {
+			name = cmp.Or(name, token.name)
+		}
+	}
+	return name
 }
 
 // FindScopes returns the scopes of candidate, or nil if it is no token. It compares in constant time.

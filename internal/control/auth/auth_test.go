@@ -85,10 +85,18 @@ func TestPlaybackTokenForAnotherAudienceIsRefused(t *testing.T) {
 func TestAPITokenScopes(t *testing.T) {
 	tokens, err := parseAPITokens("file", "\ufeff"+firstSecret+"\r\n\n"+secondSecret+" scopes=read,events\r\n")
 	require.NoError(t, err)
-	require.Equal(t, []apiToken{{firstSecret, allScopes}, {secondSecret, []Scope{ScopeRead, ScopeEvents}}}, tokens)
-	for _, suffix := range []string{" scopes=", " scopes=bids", " scope=read,events,playback", " scopes=read, events", "\nscopes=read,events,playback", "scopes=read"} {
+	require.Equal(t, []apiToken{{firstSecret, "line 1", allScopes}, {secondSecret, "line 3", []Scope{ScopeRead, ScopeEvents}}}, tokens)
+	for _, suffix := range []string{" name=", " name=a name=b", " name=a b", " name=<a>", "\nname=a-name-as-long-as-a-token", " scopes=read scopes=end", " scopes=", " scopes=bids", " scope=read,events,playback", " scopes=read, events", "\nscopes=read,events,playback", "scopes=read"} {
 		_, err := parseAPITokens("file", firstSecret+suffix)
 		require.ErrorContains(t, err, "line", suffix)
 		require.NotContains(t, err.Error(), firstSecret)
 	}
+}
+
+func TestFingerprintOfATokenIsThatOfEarlierReleases(t *testing.T) {
+	fingerprints, err := FingerprintAPITokens("file", []byte(firstSecret+" name=admin\n"+secondSecret+" scopes=read,channels"))
+	require.NoError(t, err)
+	require.Equal(t, fingerprintSecrets([]string{
+		firstSecret + " [channels cluster events placement playback read recordings]", secondSecret + " [channels read]",
+	}), fingerprints)
 }

@@ -44,7 +44,11 @@ func (s *Secrets) ListFingerprints() []string { return fingerprintSecrets(s.valu
 func fingerprintTokens(tokens []apiToken) []string {
 	var lines []string
 	for _, token := range tokens {
-		lines = append(lines, fmt.Sprint(token.secret, " ", slices.Compact(slices.Sorted(slices.Values(token.scopes)))))
+		// ScopeChannels implies ScopeEnd, which the fingerprints in the files of earlier releases lack.
+		scopes := slices.DeleteFunc(slices.Sorted(slices.Values(token.scopes)), func(scope Scope) bool {
+			return scope == ScopeEnd && slices.Contains(token.scopes, ScopeChannels)
+		})
+		lines = append(lines, fmt.Sprint(token.secret, " ", slices.Compact(scopes)))
 	}
 	return fingerprintSecrets(lines)
 }
