@@ -200,6 +200,7 @@ func (c *Checker) checkReadBack(event *history.Event) {
 		// Late frames are in no part, and an earlier release saves late audio while its live URL stays silence.
 		c.checkDigest(event)
 	}
+	c.checkSamples(event)
 }
 
 func (c *Checker) checkProbe(event *history.Event) {

@@ -17,6 +17,11 @@ const (
 	// the read-back and with other shards.
 	digestSampling = 61
 	maxDigestCount = 2000
+	// A ring of samples has a slot for each frame at 60 fps, for 8 s.
+	sampleRingSize   = 512
+	sampleSlotLength = 16 * time.Millisecond
+	// samplesPerDigest keeps the number of sampled frames near that of sampled parts.
+	samplesPerDigest = 8
 )
 
 func chooseDigestSampling(channelCount int, duration time.Duration) uint64 {
@@ -44,6 +49,8 @@ const (
 type channelContents struct {
 	mutex sync.Mutex
 	rings [subjectCount][media.TrackCount]*witnessRing
+	// samples has the first observation of each recent host frame, by capture time.
+	samples [media.TrackCount]*[sampleRingSize]history.Sample
 }
 
 // findWitness returns the first observation of event's index, which is event
@@ -80,7 +87,7 @@ func (c *Checker) checkEntry(event *history.Event) {
 	}
 }
 
-// checkContent checks the bytes of a part from an edge.
+// checkContent checks the bytes of a part or a chunk from an edge.
 func (c *Checker) checkContent(event *history.Event) {
 	if event.Frames.Defect != "" {
 		c.report(RuleOneContent, event, "part %s/%d %s", event.Track, event.Index, event.Frames.Defect)
@@ -88,6 +95,10 @@ func (c *Checker) checkContent(event *history.Event) {
 	}
 	if event.Frames.Substitute != 0 {
 		c.checkSubstitute(*event)
+		return
+	}
+	c.checkSamples(event)
+	if event.Kind == history.KindChunk {
 		return
 	}
 	subject := subjectPart
@@ -123,14 +134,46 @@ func (c *Checker) checkDigest(event *history.Event) {
 	if (event.Index+uint64(event.Channel))%c.digestSampling != 0 {
 		return
 	}
-	key := fmt.Sprintf("%s/%s/%d", c.channels[event.Channel].ID, event.Track, event.Index)
+	c.compareDigest(event, fmt.Sprintf("part %s/%s/%d", c.channels[event.Channel].ID, event.Track, event.Index), event.Hash)
+}
+
+func (c *Checker) compareDigest(event *history.Event, key string, hash uint64) {
 	c.mutex.Lock()
 	first, found := c.result.Digests[key]
 	if !found {
-		c.result.Digests[key] = event.Hash
+		c.result.Digests[key] = hash
 	}
 	c.mutex.Unlock()
-	if found && first != event.Hash {
-		c.report(RuleOneContent, event, "part %s has hash %x, and had %x earlier", key, event.Hash, first)
+	if found && first != hash {
+		c.report(RuleOneContent, event, "%s has hash %x, and had %x earlier", key, hash, first)
 	}
+}
+
+// checkSamples requires one content of each host frame, in every chunk and part that carries it.
+func (c *Checker) checkSamples(event *history.Event) {
+	for _, sample := range event.Samples {
+		switch first, isNew := c.contents[event.Channel].findSample(event.Track, sample); {
+		case first.Hash != sample.Hash:
+			c.report(RuleOneContent, event, "the frame of %s/%d captured at %s has hash %x, and had %x earlier", event.Track, event.Index, sample.Capture, sample.Hash, first.Hash)
+		case isNew && uint64(sample.Capture)*0x9e3779b97f4a7c15>>32%(c.digestSampling*samplesPerDigest) == 0:
+			c.compareDigest(event, fmt.Sprintf("frame %s/%s at %s", c.channels[event.Channel].ID, event.Track, sample.Capture), sample.Hash)
+		}
+	}
+}
+
+// findSample returns the first observation of the frame, which is sample itself if isNew.
+func (c *channelContents) findSample(track media.Track, sample history.Sample) (first history.Sample, isNew bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.samples[track] == nil {
+		c.samples[track] = new([sampleRingSize]history.Sample)
+	}
+	slot := &c.samples[track][uint64(sample.Capture/sampleSlotLength)%sampleRingSize]
+	if slot.Hash != 0 && slot.Capture == sample.Capture {
+		return *slot, false
+	}
+	if slot.Hash == 0 || slot.Capture < sample.Capture {
+		*slot = sample
+	}
+	return sample, true
 }

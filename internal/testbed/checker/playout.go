@@ -64,14 +64,32 @@ func (s *session) getFrameInterval() time.Duration {
 }
 
 func (s *session) addPlayed(event *history.Event) {
-	p, part := &s.playout, s.sequence.findPart(event.Track, event.Index)
-	if part == nil {
+	part := s.sequence.findPart(event.Track, event.Index)
+	isReceived := part != nil
+	if track := &s.frames.tracks[event.Track]; track.hasChunks {
+		// The index of a chunk is only a lower bound, so the timeline identifies what played.
+		for position := event.MediaStart; position < event.MediaEnd; {
+			run := track.findRun(event.Index, position, event.MediaEnd)
+			if run == nil {
+				break
+			}
+			s.addSpan(event, max(position, run.mediaStart), min(event.MediaEnd, run.mediaEnd), run.captureOffset)
+			position, isReceived = run.mediaEnd, true
+		}
+	} else if part.hasFrames() {
+		s.addSpan(event, max(event.MediaStart, part.mediaStart), min(event.MediaEnd, part.mediaEnd), part.captureOffset)
+	}
+	if !isReceived {
 		s.checker.report(RuleSkip, s.locate(event, event.Time), "the viewer played part %s/%d, which it did not receive", event.Track, event.Index)
 		return
 	}
-	defer s.takeSamples(event.Time - settleTime)
-	mediaStart, mediaEnd := max(event.MediaStart, part.mediaStart), min(event.MediaEnd, part.mediaEnd)
-	if !part.hasFrames() || mediaStart >= mediaEnd {
+	s.takeSamples(event.Time - settleTime)
+}
+
+// addSpan records that the host's frames from mediaStart to mediaEnd played during event.
+func (s *session) addSpan(event *history.Event, mediaStart, mediaEnd, captureOffset time.Duration) {
+	p := &s.playout
+	if mediaEnd-mediaStart <= timelineTolerance {
 		return
 	}
 	rate := float64(event.End-event.Time) / float64(event.MediaEnd-event.MediaStart)
@@ -80,7 +98,7 @@ func (s *session) addPlayed(event *history.Event) {
 			event.Time + time.Duration(rate*float64(mediaStart-event.MediaStart)),
 			event.End - time.Duration(rate*float64(event.MediaEnd-mediaEnd)),
 		},
-		capture: mediaStart + part.captureOffset, lastCapture: mediaEnd + part.captureOffset, track: event.Track,
+		capture: mediaStart + captureOffset, lastCapture: mediaEnd + captureOffset, track: event.Track,
 	}
 	if played.from >= played.to {
 		return

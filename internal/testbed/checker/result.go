@@ -38,7 +38,7 @@ type Result struct {
 	Examples   []Violation         `json:"examples"`
 	Checks     [promiseCount]int64 `json:"checks"`
 	GapCauses  map[string]int64    `json:"gap_causes"`
-	// Digests has the hashes of a sample of parts.
+	// Digests has the hashes of a sample of parts and frames.
 	Digests map[string]uint64  `json:"digests"`
 	Frames  history.HostCounts `json:"frames"`
 	Hosts   int                `json:"hosts"`
@@ -106,7 +106,7 @@ func (r *Result) Merge(other *Result) {
 	r.Examples = append(r.Examples, other.Examples...)
 	for key, hash := range other.Digests {
 		if first, found := r.Digests[key]; found && first != hash {
-			r.addViolation(RuleOneContent, "part %s has hash %x in one shard and %x in another", key, first, hash)
+			r.addViolation(RuleOneContent, "%s has hash %x in one shard and %x in another", key, first, hash)
 		}
 		r.Digests[key] = hash
 	}

@@ -36,6 +36,8 @@ type receivedPart struct {
 	mediaStart, mediaEnd time.Duration
 	// isAbandoned is true if the viewer has signalled that it leaves the part out.
 	isAbandoned bool
+	// isChunked is true if chunks delivered the part. frameSequence then has its frames.
+	isChunked bool
 }
 
 func (p *receivedPart) hasFrames() bool { return p != nil && p.nextFrame > p.firstFrame }
@@ -80,41 +82,66 @@ func (q *sequence) findPart(track media.Track, index uint64) *receivedPart {
 }
 
 func (s *session) checkPart(event *history.Event) {
-	c, q, frames := s.checker, &s.sequence, event.Frames
-	s.checkCount[promiseSequence]++
-	s.pending[countParts]++
-	s.pending[countBytes] += int64(event.Size)
-	s.useNode(event.Node)
-	c.checkContent(event)
-	if age := s.findResponseStart(event) - frames.Capture; frames.Count > 0 && age > maxContentAge {
-		c.report(RuleContentAge, event, "part %s/%d is served at age %s", event.Track, event.Index, round(age))
-	}
-	if earlier := q.findPart(event.Track, event.Index); earlier != nil && !earlier.isAbandoned {
-		c.report(RuleDuplicate, event, "part %s/%d arrived twice", event.Track, event.Index)
+	q, frames := &s.sequence, event.Frames
+	s.checkReceived(event)
+	s.checker.checkContent(event)
+	part := s.addPart(event)
+	if part == nil {
 		return
 	}
-	if q.parts[event.Track] == nil {
-		q.parts[event.Track] = new([ringSize]receivedPart)
-	}
-	part := &q.parts[event.Track][event.Index%ringSize]
-	*part = receivedPart{index: event.Index + 1}
 	if frames.Count > 0 {
-		*part = receivedPart{event.Index + 1, frames.First, frames.Last + 1, frames.Capture - frames.MediaStart, frames.MediaStart, frames.MediaEnd, false}
-		s.checkFrames(event, frames.First+uint64(frames.Count), frames.Last+1, "inside")
+		part.firstFrame, part.nextFrame, part.captureOffset = frames.First, frames.Last+1, frames.Capture-frames.MediaStart
+		part.mediaStart, part.mediaEnd = frames.MediaStart, frames.MediaEnd
 		if previous := q.findPart(event.Track, event.Index-1); previous.hasFrames() {
 			s.checkFrames(event, previous.nextFrame, part.firstFrame, "before")
 		}
 		if following := q.findPart(event.Track, event.Index+1); following.hasFrames() {
 			s.checkFrames(event, part.nextFrame, following.firstFrame, "after")
 		}
+		s.addFrames(event)
 	}
+	s.resolveHoles(event, event.Time)
+	q.endOpenSignals(event)
+}
+
+func (s *session) checkPartEnd(event *history.Event) {
+	s.checkCount[promiseSequence]++
+	if part := s.addPart(event); part != nil {
+		part.isChunked = true
+		s.resolveHoles(event, event.Time)
+		s.sequence.endOpenSignals(event)
+	}
+}
+
+// checkReceived counts a part or a chunk, and checks its age.
+func (s *session) checkReceived(event *history.Event) {
+	s.checkCount[promiseSequence]++
+	s.pending[countBytes] += int64(event.Size)
+	s.useNode(event.Node)
+	if age := s.findResponseStart(event) - event.Frames.Capture; event.Frames.Count > 0 && age > maxContentAge {
+		s.checker.report(RuleContentAge, event, "part %s/%d is served at age %s", event.Track, event.Index, round(age))
+	}
+}
+
+// addPart records the index of a complete part. It returns nil for a duplicate.
+func (s *session) addPart(event *history.Event) *receivedPart {
+	q := &s.sequence
+	s.pending[countParts]++
+	if earlier := q.findPart(event.Track, event.Index); earlier != nil && !earlier.isAbandoned {
+		s.checker.report(RuleDuplicate, event, "part %s/%d arrived twice", event.Track, event.Index)
+		return nil
+	}
+	if q.parts[event.Track] == nil {
+		q.parts[event.Track] = new([ringSize]receivedPart)
+	}
+	part := &q.parts[event.Track][event.Index%ringSize]
+	*part = receivedPart{index: event.Index + 1}
 	lane := getLane(event.Track)
 	if next := q.next[lane]; next != 0 && event.Index > next {
 		q.holes = append(q.holes, hole{lane, next, event.Index - 1, event.Time})
 	}
 	q.next[lane] = max(q.next[lane], event.Index+1)
-	s.resolveHoles(event, event.Time)
-	q.endOpenSignals(event)
+	return part
 }
 
 // checkFrames compares the host's frame indexes on both sides of a boundary.
@@ -156,6 +183,7 @@ func (q *sequence) endOpenSignals(event *history.Event) {
 // resolveHoles drops the holes that parts or signals cover, and reports those
 // that are older than reorderTime.
 func (s *session) resolveHoles(event *history.Event, now time.Duration) {
+	s.resolveFrameHoles(event, now)
 	q := &s.sequence
 	q.holes = slices.DeleteFunc(q.holes, func(open hole) bool {
 		missing, isMissing := q.findMissing(open)
@@ -198,6 +226,9 @@ func (s *session) checkGap(event *history.Event) {
 		for slot := range ring {
 			ring[slot].isAbandoned = ring[slot].isAbandoned || ring[slot].index > event.Index && ring[slot].index-1 <= event.LastIndex
 		}
+	}
+	if !event.Flags.Has(history.FlagFromEdge) {
+		s.frames.abandon(event.Track, event.Index, event.LastIndex)
 	}
 	if isNew {
 		s.checker.mutex.Lock()

@@ -63,6 +63,7 @@ type session struct {
 	lastActivity time.Duration
 
 	sequence sequence
+	frames   frameSequence
 	playout  playout
 }
 
@@ -93,6 +94,10 @@ func (s *session) record(event *history.Event) {
 		s.setDegraded(event)
 	case history.KindPart:
 		s.checkPart(event)
+	case history.KindChunk:
+		s.checkChunk(event)
+	case history.KindPartEnd:
+		s.checkPartEnd(event)
 	case history.KindGap:
 		s.checkGap(event)
 	case history.KindPlayed:

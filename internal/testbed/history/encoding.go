@@ -54,10 +54,12 @@ func (c *codec) codeEvent(e *Event) {
 	codeIntegers(c, &e.Time, &e.End, &e.Requested, &e.Capture, &e.LastCapture, &e.MediaStart, &e.MediaEnd)
 	c.codeString(&e.Text)
 	switch e.Kind {
-	case KindPart, KindProbe:
+	case KindPart, KindChunk, KindProbe:
 		c.codeFrames(&e.Frames)
+		c.codeSamples(&e.Samples)
 	case KindReadBack:
 		c.codeFrames(&e.Frames)
+		c.codeSamples(&e.Samples)
 		c.codeFrames(&e.Sent)
 	case KindJoin:
 		if c.reader != nil {
@@ -78,6 +80,14 @@ func (c *codec) codeFrames(frames *Frames) {
 	codeIntegers(c, &frames.Substitute)
 	codeIntegers(c, &frames.Capture, &frames.MediaStart, &frames.MediaEnd)
 	c.codeString(&frames.Defect)
+}
+
+func (c *codec) codeSamples(samples *[]Sample) {
+	codeLength(c, samples)
+	for index := range *samples {
+		codeIntegers(c, &(*samples)[index].Capture)
+		codeIntegers(c, &(*samples)[index].Hash)
+	}
 }
 
 func (c *codec) codeSession(session *Session) {

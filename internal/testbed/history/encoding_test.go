@@ -14,7 +14,7 @@ import (
 )
 
 var allKinds = []Kind{
-	KindJoin, KindLeave, KindResponse, KindListing, KindPart, KindGap, KindState, KindPlayed, KindShowEnd,
+	KindJoin, KindLeave, KindResponse, KindListing, KindPart, KindGap, KindState, KindPlayed, KindShowEnd, KindChunk, KindPartEnd,
 	KindEntry, KindProbe, KindReadBack, KindHost, KindLag, KindInvalid,
 }
 
@@ -22,13 +22,13 @@ var allKinds = []Kind{
 func drawEvent(t *rapid.T) Event {
 	event := rapid.Make[Event]().Draw(t, "event")
 	event.Kind, event.Session, event.Counts = rapid.SampledFrom(allKinds).Draw(t, "kind"), nil, nil
-	frames, sent := event.Frames, event.Sent
-	event.Frames, event.Sent = Frames{}, Frames{}
+	frames, sent, samples := event.Frames, event.Sent, append([]Sample(nil), event.Samples...)
+	event.Frames, event.Sent, event.Samples = Frames{}, Frames{}, nil
 	switch event.Kind {
-	case KindPart, KindProbe:
-		event.Frames = frames
+	case KindPart, KindChunk, KindProbe:
+		event.Frames, event.Samples = frames, samples
 	case KindReadBack:
-		event.Frames, event.Sent = frames, sent
+		event.Frames, event.Sent, event.Samples = frames, sent, samples
 	case KindHost:
 		event.Counts = new(rapid.Make[HostCounts]().Draw(t, "counts"))
 	case KindJoin:

@@ -26,7 +26,7 @@ const (
 	// push entry also sets Hash.
 	KindListing
 	// KindPart is a received part: Node, Track, Index, Requested, Hash, Size,
-	// Flags and Frames.
+	// Flags, Frames and Samples.
 	KindPart
 	// KindGap is a signalled gap: Track, Index to LastIndex, Text (the cause) and Flags.
 	KindGap
@@ -37,6 +37,11 @@ const (
 	// KindShowEnd is the viewer's stop after Node told it that the show has ended.
 	// The session continues with a new join, as in the browser player.
 	KindShowEnd
+	// KindChunk is received frames that precede the end of their part. It sets the fields
+	// of KindPart except Hash. Index is the lowest part that can contain the frames.
+	KindChunk
+	// KindPartEnd states that chunks have delivered the part Track and Index: Node.
+	KindPartEnd
 )
 
 // The events that belong to no session.
@@ -50,7 +55,7 @@ const (
 	// a part also has the fields of KindPart.
 	KindProbe
 	// KindReadBack is an acknowledged part, read through the API: Node, Track,
-	// Index, Requested, Status, Text (the error), Hash, Frames, and what the host Sent.
+	// Index, Requested, Status, Text (the error), Hash, Frames, Samples, and what the host Sent.
 	KindReadBack
 	// KindHost sums up a host's show: Counts, and in Text the error that ended it.
 	KindHost
@@ -123,6 +128,7 @@ type Event struct {
 	Hash         uint64
 	Size         int
 	Frames, Sent Frames
+	Samples      []Sample
 	Session      *Session
 	Counts       *HostCounts
 }
@@ -136,12 +142,19 @@ type Frames struct {
 	Capture time.Duration
 	// MediaStart and MediaEnd are the frames' range on the timeline.
 	MediaStart, MediaEnd time.Duration
-	// Digest chains the hashes of the frames. Only a read-back sets it.
+	// Digest chains the hashes of the frames.
 	Digest uint64
 	// Substitute is the rendition that a fallback holds, or 0 for the slate and for the requested track.
 	Substitute media.Track
 	// Defect says why the bytes are not frames of the expected channel and track.
 	Defect string
+}
+
+// Sample identifies the bytes of one host frame, whichever part or chunk carries it.
+type Sample struct {
+	// Capture is the time in the frame's stamp. Unlike the frame's index, it is unique across publishers.
+	Capture time.Duration
+	Hash    uint64
 }
 
 // Session describes a viewer's session.

@@ -19,7 +19,7 @@ const (
 	// magic starts a history file and holds the format's version. A zstd stream of
 	// length-prefixed blocks follows: a header, blocks of events, an empty block
 	// and a trailer.
-	magic        = "livedge history 2\n"
+	magic        = "livedge history 3\n"
 	maxBlockSize = 256 << 20
 	// A session writes a block once a second. One lock for each event made the
 	// generator lag (journal/load-generator.md).

@@ -29,8 +29,14 @@ func (e *Event) Format(node string) string {
 		text = fmt.Sprintf("response  %s %s/%d from %s: status %d after %d ms", e.Text, e.Track, e.Index, node, e.Status, (e.Time - e.Requested).Milliseconds())
 	case KindListing:
 		text = fmt.Sprintf("listing   %s/%d to %d from %s, newest aged %d ms", e.Track, e.Index, e.LastIndex, node, (e.Time - e.LastCapture).Milliseconds())
-	case KindPart:
-		if text = fmt.Sprintf("part      %s/%d from %s, %d bytes", e.Track, e.Index, node, e.Size); e.Frames.Count > 0 {
+	case KindPartEnd:
+		text = fmt.Sprintf("part end  %s/%d from %s", e.Track, e.Index, node)
+	case KindPart, KindChunk:
+		name := "part"
+		if e.Kind == KindChunk {
+			name = "chunk"
+		}
+		if text = fmt.Sprintf("%-9s %s/%d from %s, %d bytes", name, e.Track, e.Index, node, e.Size); e.Frames.Count > 0 {
 			text += fmt.Sprintf(", frames %d to %d, aged %d ms", e.Frames.First, e.Frames.Last, age)
 		}
 	case KindGap:

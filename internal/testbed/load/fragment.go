@@ -116,18 +116,19 @@ func chainDigest(digest, frameHash uint64) uint64 { return digest*0x9e3779b97f4a
 
 // describeResponse reads the stamps in a response for a part of track. If fallback, its
 // Livedge-Fallback header, names a rendition, the frames must be that rendition's.
-func describeResponse(fragment []byte, channel *scenario.Channel, track media.Track, fallback string, start time.Time) history.Frames {
+func describeResponse(fragment []byte, channel *scenario.Channel, track media.Track, fallback string, start time.Time) (history.Frames, []history.Sample) {
 	substitute, err := media.ParseTrack(fallback)
 	if err != nil || !substitute.IsVideo() {
-		return describeFrames(fragment, channel, track, start, false)
+		return describeFrames(nil, fragment, channel, track, start, 0)
 	}
-	frames := describeFrames(fragment, channel, substitute, start, false)
+	frames, samples := describeFrames(nil, fragment, channel, substitute, start, 0)
 	frames.Substitute = substitute
-	return frames
+	return frames, samples
 }
 
-// describeFrames reads the stamps in a part of channel. It sets Digest only if withDigest.
-func describeFrames(fragment []byte, channel *scenario.Channel, track media.Track, start time.Time, withDigest bool) (frames history.Frames) {
+// describeFrames reads the stamps in a part or a chunk of channel, and appends each host
+// frame to samples. It omits the frames whose middle is before the timeline position from.
+func describeFrames(samples []history.Sample, fragment []byte, channel *scenario.Channel, track media.Track, start time.Time, from time.Duration) (frames history.Frames, _ []history.Sample) {
 	readStamp, timescale := synthetic.ReadVideoStamp, uint32(media.VideoTimescale)
 	if track == media.TrackAudio {
 		readStamp, timescale = synthetic.ReadAudioStamp, uint32(channel.Group.AudioSampleRate)
@@ -135,7 +136,7 @@ func describeFrames(fragment []byte, channel *scenario.Channel, track media.Trac
 	err := walkSamples(fragment, func(decodeTime, duration, compositionOffset int64, sample []byte) {
 		stamp, isStamped := readStamp(sample)
 		switch {
-		case !isStamped:
+		case !isStamped || from > 0 && media.TicksToDuration(decodeTime+duration/2, timescale) < from:
 			return
 		case string(stamp.Channel) != channel.ID || stamp.Track != track:
 			frames.Defect = fmt.Sprintf("holds frame %d of %s/%s", stamp.Index, stamp.Channel, stamp.Track)
@@ -148,12 +149,11 @@ func describeFrames(fragment []byte, channel *scenario.Channel, track media.Trac
 		}
 		frames.Count++
 		frames.Last, frames.MediaEnd = stamp.Index, media.TicksToDuration(decodeTime+duration, timescale)
-		if withDigest {
-			frames.Digest = chainDigest(frames.Digest, xxhash.Sum64(sample))
-		}
+		hash := xxhash.Sum64(sample)
+		frames.Digest, samples = chainDigest(frames.Digest, hash), append(samples, history.Sample{Capture: stamp.CaptureTime.Sub(start), Hash: hash})
 	})
 	if err != nil {
 		frames.Defect = fmt.Sprintf("is not a fragment (%d bytes): %v", len(fragment), err)
 	}
-	return frames
+	return frames, samples
 }

@@ -36,7 +36,8 @@ func encodeFrames(t testing.TB, channel string, indexes ...int) []byte {
 
 func TestDescribeFrames(t *testing.T) {
 	describe := func(fragment []byte) history.Frames {
-		return describeFrames(fragment, testChannel, media.TrackVideo0, testStart, true)
+		frames, _ := describeFrames(nil, fragment, testChannel, media.TrackVideo0, testStart, 0)
+		return frames
 	}
 	fragment := encodeFrames(t, "ch0", 5, 6, 7)
 	frames := describe(fragment)
@@ -55,10 +56,23 @@ func TestDescribeFrames(t *testing.T) {
 	assert.Zero(t, describe(fmp4.AppendFragment(nil, 1, 1, []media.Frame{{Duration: 3600, Data: []byte{0, 0, 0, 1, 5}}})))
 }
 
+func TestFrameHasOneSampleInEveryFragment(t *testing.T) {
+	describe := func(from time.Duration, indexes ...int) (history.Frames, []history.Sample) {
+		return describeFrames(nil, encodeFrames(t, "ch0", indexes...), testChannel, media.TrackVideo0, testStart, from)
+	}
+	_, partSamples := describe(0, 5, 6, 7)
+	chunkFrames, chunkSamples := describe(0, 6, 7)
+	assert.Equal(t, partSamples[1:], chunkSamples)
+	assert.NotEqual(t, partSamples[0].Hash, partSamples[1].Hash)
+	trimmedFrames, trimmedSamples := describe(chunkFrames.MediaStart, 5, 6, 7)
+	assert.Equal(t, chunkFrames, trimmedFrames)
+	assert.Equal(t, chunkSamples, trimmedSamples)
+}
+
 func FuzzDescribeFrames(f *testing.F) {
 	f.Add(encodeFrames(f, "ch0", 0, 1))
 	f.Fuzz(func(_ *testing.T, fragment []byte) {
-		describeFrames(fragment, testChannel, media.TrackVideo0, testStart, true)
+		describeFrames(nil, fragment, testChannel, media.TrackVideo0, testStart, 0)
 	})
 }
 
@@ -105,9 +119,10 @@ func FuzzParsePlaylist(f *testing.F) {
 func TestResponseMustHoldTheRenditionThatItNames(t *testing.T) {
 	fragment := encodeFrames(t, "ch0", 5)
 	for _, fallback := range []string{"", "slate", "v2"} {
-		assert.Equal(t, "holds frame 5 of ch0/v0", describeResponse(fragment, testChannel, media.VideoTrack(1), fallback, testStart).Defect, fallback)
+		frames, _ := describeResponse(fragment, testChannel, media.VideoTrack(1), fallback, testStart)
+		assert.Equal(t, "holds frame 5 of ch0/v0", frames.Defect, fallback)
 	}
-	frames := describeResponse(fragment, testChannel, media.VideoTrack(1), "v0", testStart)
+	frames, _ := describeResponse(fragment, testChannel, media.VideoTrack(1), "v0", testStart)
 	assert.Empty(t, frames.Defect)
 	assert.Equal(t, media.TrackVideo0, frames.Substitute)
 }

@@ -103,7 +103,8 @@ func (p *probe) requestItem(ctx context.Context, item listedItem, isPart bool, a
 		fallback := header.Get("Livedge-Fallback")
 		event.Flags = history.FlagFailover.If(offset > 0) | history.FlagFallback.If(fallback != "")
 		if isPart && event.Status == http.StatusOK {
-			event.Hash, event.Frames = xxhash.Sum64(body), describeResponse(body, p.channel, p.track, fallback, p.start)
+			event.Hash = xxhash.Sum64(body)
+			event.Frames, event.Samples = describeResponse(body, p.channel, p.track, fallback, p.start)
 		}
 		if ctx.Err() == nil {
 			p.Recorder.Record(&event)

@@ -130,7 +130,8 @@ func (g *Generator) readBack(ctx context.Context, part acknowledgedPart) bool {
 	case part.isBacklog:
 		event.Frames = describeBacklog(body, channel.ID, part)
 	default:
-		event.Hash, event.Frames = xxhash.Sum64(body), describeFrames(body, channel, part.track, g.start, true)
+		event.Hash = xxhash.Sum64(body)
+		event.Frames, event.Samples = describeFrames(nil, body, channel, part.track, g.start, 0)
 	}
 	g.Recorder.Record(&event)
 	return event.Status == http.StatusOK

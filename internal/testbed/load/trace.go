@@ -21,8 +21,9 @@ type sessionTrace struct {
 	id        uint64
 	joined    time.Duration
 	record    func(*history.Event)
-	// event and encodedEntry are reused, so that a callback allocates nothing.
+	// event, samples and encodedEntry are reused, so that a callback allocates nothing.
 	event        history.Event
+	samples      []history.Sample
 	encodedEntry []byte
 	// requested is the time of each track's latest LL-HLS request, or joined.
 	requested [media.TrackCount]time.Duration
@@ -93,10 +94,12 @@ func (t *sessionTrace) handlePlaylist(edgeURL string, track media.Track, text []
 }
 
 func (t *sessionTrace) handlePart(part client.ViewerPart) {
+	var frames history.Frames
+	frames, t.samples = describeFrames(t.samples[:0], part.Data, t.channel, part.Track, t.generator.start, 0)
 	t.emit(history.Event{
 		Kind: history.KindPart, Node: t.generator.findNode(part.EdgeURL), Track: part.Track, Index: part.Index,
 		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), Flags: history.FlagFallback.If(part.Fallback),
-		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: describeFrames(part.Data, t.channel, part.Track, t.generator.start, false),
+		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: frames, Samples: t.samples,
 	})
 }
 
