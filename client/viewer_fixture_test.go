@@ -61,6 +61,8 @@ type mockShow struct {
 	noAudioIndexes [2]uint64
 	// The audio of silentIndex is not present, unless that is 0.
 	silentIndex uint64
+	// isStreamed makes the edges send chunks.
+	isStreamed bool
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
@@ -90,6 +92,10 @@ type mockEdge struct {
 	rejection atomic.Int64
 	// partDelay, unless 0, makes the edge degraded, and is its time in ns to send each part of a push response.
 	partDelay atomic.Int64
+	// lacksChunks makes the edge one of an earlier release. repeatsChunks makes it ignore the frames that a request names.
+	lacksChunks, repeatsChunks bool
+	// chunkDelay is added to the arrival of each chunk and entry, in ns.
+	chunkDelay atomic.Int64
 	// admit, if set, may answer a new join in place of the session.
 	admit func(http.ResponseWriter) bool
 }
@@ -375,6 +381,10 @@ func (e *mockEdge) servePush(ctx context.Context, writer http.ResponseWriter, re
 	}
 	if !e.isSilent.Load() {
 		sendStatus()
+	}
+	if e.show.isStreamed && request.AllowsChunks && !e.lacksChunks {
+		e.serveChunks(ctx, request, send, sendStatus)
+		return
 	}
 	video, hasVideo := request.VideoTrack()
 	videoFrom, index := request.VideoFrom, request.From

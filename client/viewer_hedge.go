@@ -125,7 +125,7 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 	case failover.TargetServingEdge:
 	}
 	v.hedger.ObserveHedge(now)
-	v.openStream(now, edge, streamTracks{audio: true}, roleHedge).isInBackoff = v.hedger.IsInBackoff(now)
+	v.openStream(now, edge, v.selectAudioTracks(), roleHedge).isInBackoff = v.hedger.IsInBackoff(now)
 }
 
 // takeAlternate returns the next alternate for target that has no hedge, or else the serving edge.

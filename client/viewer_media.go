@@ -16,6 +16,10 @@ import (
 const (
 	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
 	minLiveIdle = 30 * time.Millisecond
+	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
+	minChunkIdle = 8 * time.Millisecond
+	// Video is continuous if it resumes within maxVideoHole, since the duration of a chunk is a prediction.
+	maxVideoHole = 100 * time.Millisecond
 	// maxLiveParts is the most by which live video trails the audio, and
 	// joinAudioParts reaches from the newest part back to the highest playout target.
 	maxLiveParts   = 4
@@ -39,8 +43,11 @@ type viewerPosition struct {
 	videoTime time.Duration
 	// reorderDelay is the last keyframe's composition offset. B-frames delay the display of all video by it.
 	reorderDelay time.Duration
-	// reported has the reported parts of each video track.
-	reported [media.TrackCount]recentIndexes
+	// audioChunk and videoChunk are the latest chunks that play, and videoEnd ends all video of videoTrack.
+	audioChunk, videoChunk chunkPosition
+	videoEnd               playout.Point
+	// reported is what the trace has received of each track.
+	reported [media.TrackCount]reportedMedia
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
 	keyframeIndex, keyframeInterval uint64
 	// lastAudio arrived at audioTime, audioAge after its capture. Audio has arrived
@@ -55,6 +62,28 @@ type viewerPosition struct {
 	// the newest index in the audio playlists and in the video playlists.
 	listedPosition playlistPosition
 	nextListed     [2]uint64
+}
+
+// chunkPosition is the end of a chunk.
+type chunkPosition struct {
+	push.FramePosition
+	index uint64
+}
+
+// findResumePosition returns what a request that continues at the index from omits.
+func (p chunkPosition) findResumePosition(from uint64) push.FramePosition {
+	if media.GenerationOf(p.index) != media.GenerationOf(from) {
+		return push.FramePosition{}
+	}
+	return p.FramePosition
+}
+
+// findNext returns the first index of which nothing has arrived, given that the parts before next are complete.
+func (p chunkPosition) findNext(next uint64) uint64 {
+	if p.End == 0 {
+		return next
+	}
+	return max(next, p.index+1)
 }
 
 func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
@@ -114,30 +143,7 @@ func (v *Viewer) applyState(now time.Duration, stream *viewerStream) {
 	}
 }
 
-// isOverlap reports whether index is in order on its own stream, but another
-// stream has delivered it. Such a copy is the viewer's doing and is not reported.
-func isOverlap(index, streamFrom, streamNext, viewerNext uint64) bool {
-	return index >= max(streamFrom, streamNext) && index < viewerNext
-}
-
-// recentIndexes is a set of the 64 indexes before next. Bit n stands for next-1-n.
-type recentIndexes struct{ next, bits uint64 }
-
-func (r *recentIndexes) contains(index uint64) bool {
-	return index < r.next && r.bits>>(r.next-1-index)&1 == 1
-}
-
-func (r *recentIndexes) add(index uint64) {
-	if index >= r.next {
-		r.next, r.bits = index+1, r.bits<<(index+1-r.next)
-	}
-	r.bits |= 1 << (r.next - 1 - index)
-}
-
-// removeFrom removes index, which must be less than next, and all later ones.
-func (r *recentIndexes) removeFrom(index uint64) { r.next, r.bits = index, r.bits>>(r.next-index) }
-
-// receivedPart is a part with what its stream knows about it.
+// receivedPart is a part, a chunk or the end of a chunked part, with what its stream knows about it.
 type receivedPart struct {
 	push.Part
 	transfer
@@ -145,10 +151,23 @@ type receivedPart struct {
 	compositionOffset time.Duration
 	keyframe          bool
 	isFallback        bool
+	// after is set for a chunk.
+	after   push.FramePosition
+	isChunk bool
+	// isEnd is true if the message only ends a part.
+	isEnd bool
+}
+
+// followsIdle reports whether the stream waited for part, so that it belongs to no backlog.
+func (part *receivedPart) followsIdle() bool {
+	return part.idle >= minLiveIdle || part.isChunk && part.idle >= minChunkIdle
 }
 
 // readTiming fills in the position of part on the timeline from its bytes.
 func (part *receivedPart) readTiming(timescale uint32) error {
+	if part.isEnd {
+		return nil
+	}
 	fragment, err := scan.ReadFragment(part.Data)
 	if err != nil {
 		return fmt.Errorf("read part %d of track %s: %w", part.Index, part.Track, err)
@@ -160,40 +179,48 @@ func (part *receivedPart) readTiming(timescale uint32) error {
 	return nil
 }
 
-func (v *Viewer) reportPart(now time.Duration, stream *viewerStream, part *receivedPart) {
-	if v.options.Trace.OnPart != nil && part.Data != nil {
-		v.options.Trace.OnPart(ViewerPart{
-			EdgeURL: stream.edge.URL, Track: part.Track, Index: part.Index, Data: part.Data, Fallback: part.isFallback,
-			Started: v.origin.Add(part.started), Finished: v.origin.Add(now),
-		})
-	}
-}
-
-// handleAudio takes the next part of the master clock. It has no Data if the channel has no audio.
+// handleAudio takes the next part or chunk of the master clock. It has no Data if the channel has no audio.
 func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *receivedPart) {
-	if !isOverlap(part.Index, stream.request.From, stream.nextAudio, v.nextAudio) {
-		v.reportPart(now, stream, part)
+	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.From, stream.nextAudio, v.nextAudio))
+	if part.isChunk {
+		stream.isLive = stream.isLive || part.followsIdle()
+	} else {
+		stream.isLive = stream.isLive || stream.nextAudio > 0 && now-stream.messageTime >= minLiveIdle
+		stream.nextAudio = max(stream.nextAudio, part.Index+1)
 	}
-	stream.isLive = stream.isLive || stream.nextAudio > 0 && now-stream.messageTime >= minLiveIdle
-	stream.nextAudio, stream.messageTime = max(stream.nextAudio, part.Index+1), now
-	isFirstCopy := part.Index >= v.nextAudio
-	v.observeAudio(now, stream, isFirstCopy, stream.degraded && now-part.timing.Captured > ladder.MaxTarget)
-	if !isFirstCopy {
+	stream.messageTime = now
+	span, isNewIndex := part.timing, !part.isChunk && part.Index >= v.nextAudio
+	isNewMedia := (part.isChunk || isNewIndex && !part.isEnd) && span.TrimBefore(v.lastAudio.EndPoint())
+	if part.Data != nil || isNewMedia {
+		stream.audioAge = now - span.Captured
+	}
+	v.observeAudio(now, stream, isNewIndex || isNewMedia, stream.degraded && stream.audioAge > ladder.MaxTarget)
+	// The buffer must suit the serving edge before the stream that it replaces closes.
+	if stream.isLive && (isNewMedia || part.Data != nil && stream.role == roleActive) {
+		v.buffer.Pacer.ObserveArrival(now, stream.audioAge)
+	}
+	if isNewIndex {
+		v.nextAudio = part.Index + 1
+	}
+	if !isNewMedia {
 		return
 	}
 	if now-v.audioTime >= failover.SilenceTimeout {
 		v.audioResumeTime = now
 	}
-	v.nextAudio, v.lastAudio, v.audioTime, v.audioAge = part.Index+1, part.timing, now, now-part.timing.Captured
+	v.lastAudio, v.audioTime, v.audioAge = span, now, stream.audioAge
 	if stream.isLive {
-		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
 		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo || v.isInOutage
 	}
-	v.ladder.ObserveAudio(part.byteCount, part.duration)
-	v.buffer.AddAudio(now, part.timing)
+	if part.isChunk {
+		v.audioChunk = chunkPosition{part.after, part.Index}
+	} else {
+		v.ladder.ObserveAudio(part.byteCount, part.duration)
+	}
+	v.buffer.AddAudio(now, span)
 	if v.options.DisableAudioClock && v.buffer.Rung() == ladder.AudioOnly {
 		const countedDuration = 9 * media.AudioFrameSamples * time.Second / 48000
-		v.audioDrift += part.timing.End - part.timing.Start - countedDuration
+		v.audioDrift += (span.End - span.Start) * (ladder.PartDuration - countedDuration) / ladder.PartDuration
 	}
 	// A video stream that is silent while audio arrives has stalled.
 	if video := v.streams.find(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
@@ -203,10 +230,16 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	}
 }
 
-func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
-	isSameTrack := part.Track == v.videoTrack
+// startsRendition reports whether part is the keyframe from which another rendition plays.
+func (v *Viewer) startsRendition(stream *viewerStream, part *receivedPart) bool {
 	// After a hole, the first keyframe of any rendition is used.
-	isSwitch := !isSameTrack && part.keyframe && !part.isFallback && (part.Track == v.selectVideo() || part.Index > v.nextVideo || stream.isInterim && v.videoTrack == noVideo)
+	followsHole := part.Index > v.nextVideo && (v.videoChunk.End == 0 && !part.isChunk || part.timing.StartPoint().Sub(v.videoEnd) > maxVideoHole)
+	return part.Track != v.videoTrack && part.keyframe && !part.isFallback &&
+		(part.Track == v.selectVideo() || followsHole || stream.isInterim && v.videoTrack == noVideo)
+}
+
+func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
+	isSwitch := v.startsRendition(stream, part)
 	if isSwitch && v.videoTrack != noVideo {
 		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	}
@@ -214,39 +247,87 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		v.reportGap(ViewerGap{Track: part.Track, From: v.nextVideo, To: from - 1, Cause: stream.skipCause})
 	}
 	// Video streams start at different keyframes, so one can deliver a part that another has passed.
-	if reported := &v.reported[part.Track]; !isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) || !reported.contains(part.Index) {
-		reported.add(part.Index)
-		v.reportPart(now, stream, part)
-	}
+	reported := &v.reported[part.Track].indexes
+	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) && reported.contains(part.Index))
 	isRecent := part.Index+maxLiveParts > v.nextAudio
-	stream.isLive = stream.isLive || stream.hasVideoPart && part.idle >= minLiveIdle && isRecent
-	stream.nextVideo, stream.messageTime, v.route.videoFailureCount = max(stream.nextVideo, part.Index+1), now, 0
-	if stream.hasVideoPart = true; part.isFallback {
+	stream.isLive = stream.isLive || stream.hasVideoPart && part.followsIdle() && isRecent
+	stream.hasVideoPart, stream.messageTime, v.route.videoFailureCount = true, now, 0
+	if isSwitch {
+		v.videoTrack, v.nextVideo, v.videoChunk, v.videoEnd = part.Track, part.Index, chunkPosition{}, playout.Point{}
+		for _, other := range v.streams {
+			other.isDecoded = false
+		}
+	}
+	v.decodeVideo(now, stream, part)
+	if part.isChunk {
+		stream.videoChunk = chunkPosition{part.after, part.Index}
+		return
+	}
+	if stream.nextVideo = max(stream.nextVideo, part.Index+1); part.isFallback {
 		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isLive
 		return
 	}
-	if isSwitch || isSameTrack && (part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe) {
-		v.videoTrack, v.nextVideo, v.videoTime = part.Track, part.Index+1, now
-		if part.keyframe {
-			v.observeKeyframe(part.Index)
-			v.reorderDelay = part.compositionOffset
-		}
-		if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
-			v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(part.timing.Start-v.lastAudio.Start))
-			v.buffer.IsLive = true
-		}
-		offset := v.reorderDelay + v.audioDrift
-		part.timing.Start, part.timing.End = part.timing.Start+offset, part.timing.End+offset
-		v.buffer.AddVideo(now, part.timing)
+	v.observeVideoTransfer(now, stream, part)
+}
+
+// decodeVideo passes part to the buffer if it continues the video that plays.
+func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
+	isContinuation := part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe
+	if part.isChunk || part.isEnd {
+		// After a gap, an edge resumes with a keyframe.
+		isContinuation = stream.isDecoded || part.keyframe || max(stream.nextVideo, stream.request.VideoFrom) <= v.nextVideo && !stream.request.AlignToKeyframe
 	}
+	if part.Track != v.videoTrack || part.isFallback || !isContinuation {
+		return
+	}
+	if stream.isDecoded = true; !part.isChunk {
+		v.nextVideo = max(v.nextVideo, part.Index+1)
+	} else if part.keyframe {
+		v.nextVideo = max(v.nextVideo, part.Index)
+	}
+	span := part.timing
+	if part.isEnd || !span.TrimBefore(v.videoEnd) {
+		return
+	}
+	if v.videoEnd, v.videoTime = span.EndPoint(), now; part.isChunk {
+		v.videoChunk = chunkPosition{part.after, part.Index}
+	} else if part.keyframe {
+		v.observeKeyframe(part.Index) // For chunks, the entry has the exact index.
+	}
+	if part.keyframe {
+		v.reorderDelay = part.compositionOffset
+	}
+	if clock := part.timing; part.isChunk && v.bitrates[media.TrackAudio] == 0 && clock.TrimBefore(v.lastAudio.EndPoint()) {
+		// Without audio the entries are the clock, and they follow the chunks.
+		clock.Track = media.TrackIndex
+		v.lastAudio, v.audioTime = clock, now
+		v.buffer.AddAudio(now, clock)
+	}
+	if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
+		v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(span.Start-v.lastAudio.Start))
+		v.buffer.IsLive = true
+	}
+	offset := v.reorderDelay + v.audioDrift
+	span.Start, span.End = span.Start+offset, span.End+offset
+	v.buffer.AddVideo(now, span)
+}
+
+// observeVideoTransfer passes a complete part to the ladder, and abandons stream if it is too slow.
+func (v *Viewer) observeVideoTransfer(now time.Duration, stream *viewerStream, part *receivedPart) {
 	playing, _, isPlaying := v.buffer.FindPlayhead(now)
-	if stream.lateCount++; !isPlaying || part.Index > playing {
+	isLate, isBehind, lag := part.Index <= playing, part.Index < playing, time.Duration(v.nextAudio-part.Index)*ladder.PartDuration
+	if part.isEnd {
+		playhead, _ := v.buffer.FindPosition(now)
+		end := stream.ends[part.Track]
+		isLate, isBehind, lag = playhead.Sub(end) > 0, playhead.Sub(end) > 0, v.lastAudio.EndPoint().Sub(end)
+	}
+	if stream.lateCount++; !isPlaying || !isLate {
 		stream.lateCount = 0
 	}
-	if isPlaying && part.Index < playing && part.idle < minLiveIdle {
-		v.observeBacklog(now, stream, time.Duration(v.nextAudio-part.Index)*ladder.PartDuration, part.transfer)
+	if isPlaying && isBehind && part.byteCount > 0 && part.idle < minLiveIdle {
+		v.observeBacklog(now, stream, lag, part.transfer)
 	}
-	if !stream.closed {
+	if !stream.closed && part.byteCount > 0 {
 		v.ladder.ObserveTransfer(now, part.byteCount, part.duration)
 	}
 	v.abandonLateVideo(now, stream)
@@ -254,7 +335,12 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 
 // handleGap takes the indexes [gap.From, gap.To) that stream omits.
 func (v *Viewer) handleGap(stream *viewerStream, gap push.Gap) {
-	if gap.To <= gap.From {
+	if gap.To < gap.From {
+		return
+	}
+	if gap.To == gap.From {
+		// The track's next chunk skips frames of this part.
+		v.reportGap(ViewerGap{Track: gap.Track, From: gap.From, To: gap.From, Cause: gap.Cause.String(), FromEdge: true})
 		return
 	}
 	// After a gap in the entries, the edge still sends video that was due before it.

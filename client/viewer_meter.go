@@ -40,12 +40,18 @@ type transferMeter struct {
 	// collapses during a transfer, those bytes would hide how slow it has become.
 	beforePause transfer
 	hasPaused   bool
+	// isSuspended is true between the chunks of a part, which have chunkBytes so far.
+	isSuspended bool
+	chunkBytes  int
 }
 
 func (m *transferMeter) begin() {
 	started := time.Duration(m.readTime.Load())
-	m.current, m.baseBytes, m.isActive, m.checkedDuration = transfer{started: started}, m.viewer.receivedBytes.Load(), true, 0
-	if m.beforePause, m.hasPaused = (transfer{}), false; m.finishTime > 0 {
+	if !m.isSuspended {
+		m.current, m.checkedDuration, m.beforePause, m.hasPaused, m.chunkBytes = transfer{}, 0, transfer{}, false, 0
+	}
+	m.current.started, m.baseBytes, m.isActive = started, m.viewer.receivedBytes.Load()-int64(m.current.byteCount), true
+	if m.finishTime > 0 {
 		m.current.idle = started - m.finishTime
 	}
 }
@@ -69,11 +75,18 @@ func (m *transferMeter) observeRead(byteCount int) {
 	}
 }
 
-// finish ends a transfer of size bytes.
+// suspend ends a chunk of size bytes. One chunk has too few packets for a
+// measurement, so the transfer continues with the next, without the wait between them.
+func (m *transferMeter) suspend(size int) transfer {
+	m.isActive, m.isSuspended, m.finishTime, m.chunkBytes = false, true, time.Duration(m.readTime.Load()), m.chunkBytes+size
+	return m.current
+}
+
+// finish ends a transfer with size further bytes.
 func (m *transferMeter) finish(size int) transfer {
-	m.isActive, m.finishTime = false, time.Duration(m.readTime.Load())
-	if m.current.duration < 5*time.Millisecond {
-		m.current.byteCount = size // Most of it arrived with the first read.
+	m.suspend(size)
+	if m.isSuspended = false; m.current.duration < 5*time.Millisecond {
+		m.current.byteCount = m.chunkBytes // Most of it arrived with the first read.
 	}
 	return m.current
 }

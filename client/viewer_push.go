@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/httpconn"
+	"github.com/sobel-market/livedge/client/internal/scan"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -49,12 +50,19 @@ func (r *pushReader) readMessage() error {
 		return err
 	}
 	messageType := push.Type(typeByte)
-	if messageType == push.TypePart {
+	if messageType == push.TypePart || messageType == push.TypeChunk {
 		r.stream.meter.begin()
 	}
 	return readBody(r.body, size, func(body []byte) error {
 		if messageType == push.TypeEntry && !r.stream.audio {
 			return nil
+		}
+		if messageType == push.TypeChunk {
+			chunk, err := push.DecodeChunk(body)
+			if err != nil {
+				return err
+			}
+			return r.handleChunk(chunk)
 		}
 		if messageType == push.TypePart {
 			part, err := push.DecodePart(body) // Unlike a Message, it needs no allocation.
@@ -113,6 +121,7 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	if trace := viewer.options.Trace.OnEntry; trace != nil && !isOverlap(entry.Index, stream.request.From, stream.nextEntry, viewer.nextEntry) {
 		trace(stream.edge.URL, entry)
 	}
+	stream.hasFrameNumbers = stream.hasFrameNumbers || entry.Session != 0 && stream.request.AllowsChunks
 	stream.nextEntry = max(stream.nextEntry, entry.Index+1)
 	captured := viewer.clock.ToLocal(entry.CaptureTime)
 	if entry.Index >= viewer.nextEntry {
@@ -138,9 +147,45 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	}
 }
 
+func (r *pushReader) handleChunk(chunk push.Chunk) error {
+	viewer, stream := r.viewer, r.stream
+	if chunk.Track == noVideo || chunk.Track != stream.video && (chunk.Track != media.TrackAudio || !stream.audio) {
+		return fmt.Errorf("push response has a chunk of track %s, which was not requested", chunk.Track)
+	}
+	part := receivedPart{
+		Part: push.Part{Track: chunk.Track, Index: chunk.Index, Data: chunk.Data}, transfer: stream.meter.suspend(len(chunk.Data)),
+		timing:   playout.Part{Track: chunk.Track, Index: chunk.Index, Start: chunk.Start, End: chunk.End()},
+		keyframe: chunk.Keyframe, isChunk: true, after: chunk.NextPosition(),
+	}
+	if chunk.Keyframe && chunk.Track.IsVideo() {
+		fragment, err := scan.ReadFragment(chunk.Data)
+		if err != nil {
+			return fmt.Errorf("read a chunk of track %s at index %d: %w", chunk.Track, chunk.Index, err)
+		}
+		part.compositionOffset = media.TicksToDuration(fragment.CompositionOffset, media.VideoTimescale)
+	}
+	viewer.update(stream, func(now time.Duration) {
+		stream.hasFrameNumbers = true
+		if part.timing.Captured = viewer.clock.ToLocal(chunk.CaptureTime); chunk.Track == media.TrackAudio {
+			viewer.handleAudio(now, stream, &part)
+		} else {
+			viewer.handleVideo(now, stream, &part)
+		}
+	})
+	return nil
+}
+
 func (r *pushReader) handlePart(message push.Part) error {
 	viewer, stream := r.viewer, r.stream
-	part := receivedPart{Part: message, transfer: stream.meter.finish(len(message.Data))}
+	part := receivedPart{Part: message, isEnd: len(message.Data) == 0}
+	if part.isEnd {
+		part.Data = nil
+	}
+	if part.isEnd && message.Track == media.TrackAudio && stream.video != noVideo {
+		part.transfer = stream.meter.suspend(0) // The video's part ends the measurement.
+	} else {
+		part.transfer = stream.meter.finish(len(message.Data))
+	}
 	if message.Track != media.TrackAudio {
 		if message.Track != stream.video || message.Track == noVideo {
 			return fmt.Errorf("push response has a part of track %s, which was not requested", message.Track)

@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playback/ladder"
+	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -36,6 +37,8 @@ const (
 type streamTracks struct {
 	audio bool
 	video Track
+	// isWhole excludes chunks.
+	isWhole bool
 }
 
 // viewerStream is one connection: a push response, or one track of LL-HLS.
@@ -64,6 +67,15 @@ type viewerStream struct {
 	isInBackoff, wasAhead bool
 	// Each next field is one more than the last index of its kind on this stream, or 0.
 	nextEntry, nextAudio, nextVideo uint64
+	// ends has the end of each track's latest media on this stream, and videoChunk is its last chunk of video.
+	ends       [media.TrackCount]playout.Point
+	videoChunk chunkPosition
+	// audioAge is that of the first sample of the latest audio when it arrived.
+	audioAge time.Duration
+	// hasFrameNumbers is true if the edge numbers frames, and so omits those that the request names.
+	hasFrameNumbers bool
+	// isDecoded is true while the viewer plays the stream's video.
+	isDecoded bool
 	// isLive is true once the stream has waited for a part, so its backlog has arrived.
 	isLive, hasVideoPart bool
 	// isInterim marks the stream of openInterimStream.
@@ -86,6 +98,24 @@ func (v *Viewer) selectVideo() Track {
 		return media.VideoTrack(rendition)
 	}
 	return noVideo
+}
+
+// acceptsChunks reports whether the protocol has chunks, and the caller misses no media with them.
+func (v *Viewer) acceptsChunks() bool {
+	return v.options.Protocol != ProtocolHLS && (v.options.Trace.OnPart == nil || v.options.Trace.OnChunk != nil)
+}
+
+// selectAudioTracks returns the stream for audio alone. A link that is too slow for video gets whole
+// parts: the headers of chunks would add half of the bitrate, and their single packets measure nothing.
+func (v *Viewer) selectAudioTracks() streamTracks {
+	hasLeftVideo := v.selectVideo() == noVideo && v.findDeclaredVideo() != 0
+	return streamTracks{audio: true, isWhole: !v.acceptsChunks() || hasLeftVideo && v.audioChunk.End != 0}
+}
+
+// hasCaughtUp reports whether stream alone delivers audio in time.
+func (v *Viewer) hasCaughtUp(stream *viewerStream) bool {
+	return stream.nextAudio >= v.nextAudio &&
+		(stream.ends[media.TrackAudio].Sub(v.lastAudio.EndPoint()) >= 0 || v.lastAudio.Track != media.TrackAudio || stream.audioAge < v.buffer.Delay())
 }
 
 // streamSet has a viewer's open streams.
@@ -114,9 +144,12 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 	if v.isInOutage {
 		video = noVideo
 	}
-	required := []streamTracks{{video: video}, {audio: true}}
-	if video == noVideo || v.options.Protocol == ProtocolPushSingle {
-		required = []streamTracks{{audio: true, video: video}}
+	audio := v.selectAudioTracks()
+	required := []streamTracks{{video: video, isWhole: !v.acceptsChunks()}, audio}
+	if video == noVideo {
+		required = []streamTracks{audio}
+	} else if v.options.Protocol == ProtocolPushSingle {
+		required = []streamTracks{{audio: true, video: video, isWhole: audio.isWhole}}
 	}
 	for _, stream := range v.streams {
 		if stream.role == roleActive && (stream.edge.URL != v.route.edge.URL || !slices.Contains(required, stream.streamTracks)) {
@@ -130,7 +163,7 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 			stream = v.resumeStream(now, tracks)
 		}
 		if stream != nil {
-			hasAudio = hasAudio || tracks.audio && stream.nextAudio >= v.nextAudio
+			hasAudio = hasAudio || tracks.audio && v.hasCaughtUp(stream)
 			hasVideo = hasVideo || tracks.video != noVideo && v.videoTrack == video && stream.nextVideo >= v.nextVideo
 		}
 	}
@@ -168,7 +201,7 @@ func (v *Viewer) openInterimStream(now time.Duration, tracks streamTracks) {
 	lowest := media.VideoTrack(v.ladder.Lowest())
 	if v.streams.find(func(stream *viewerStream) bool { return stream.video == lowest }) == nil &&
 		v.newPlanner(now).NeedsInterimRendition(v.measureSpeed(tracks.video), v.measureSpeed(lowest)) {
-		v.openStream(now, v.route.edge, streamTracks{video: lowest}, roleRetired).isInterim = true
+		v.openStream(now, v.route.edge, streamTracks{video: lowest, isWhole: tracks.isWhole}, roleRetired).isInterim = true
 	}
 }
 
@@ -180,6 +213,12 @@ func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTrac
 	}
 	if stream.skipCause = ViewerGapLadderStep; v.buffer.HasStarted() && v.buffer.IsEmpty() {
 		stream.skipCause = ViewerGapViewerOutage
+	}
+	if after := stream.request.AudioAfter; after.End > 0 {
+		stream.ends[media.TrackAudio] = playout.Point{Generation: uint64(media.GenerationOf(stream.request.From)), Position: after.End}
+	}
+	if after := stream.request.VideoAfter; after.End > 0 {
+		stream.ends[tracks.video] = playout.Point{Generation: uint64(media.GenerationOf(stream.request.VideoFrom)), Position: after.End}
 	}
 	stream.meter.viewer, stream.meter.stream = v, stream
 	stream.meter.readTime.Store(int64(now))

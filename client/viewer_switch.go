@@ -22,7 +22,8 @@ func (p *viewerPosition) observeKeyframe(index uint64) {
 // newPlanner returns the planner for the viewer's present position.
 func (v *Viewer) newPlanner(now time.Duration) ladder.Planner {
 	planner := ladder.Planner{
-		Keyframe: int64(v.keyframeIndex), KeyframeInterval: int64(v.keyframeInterval), Newest: int64(v.nextAudio) - 1, Next: int64(v.nextVideo),
+		Keyframe: int64(v.keyframeIndex), KeyframeInterval: int64(v.keyframeInterval),
+		Newest: int64(v.audioChunk.findNext(v.nextAudio)) - 1, Next: int64(v.videoChunk.findNext(v.nextVideo)),
 		HasStarted: v.buffer.HasStarted(), RoundTrip: v.clock.RoundTrip(),
 	}
 	var index uint64
@@ -53,7 +54,8 @@ func (v *Viewer) measureSpeed(track Track) float64 {
 // abandonLateVideo closes stream if the next keyframe brings video sooner than
 // it does: after a step down, or when it has fallen behind the playhead.
 func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
-	selected, next := v.selectVideo(), max(stream.nextVideo, stream.request.VideoFrom)
+	selected, incomplete := v.selectVideo(), max(stream.nextVideo, stream.request.VideoFrom)
+	next := stream.videoChunk.findNext(incomplete)
 	switch {
 	case stream.closed || selected != noVideo && stream.video > selected && (v.buffer.HasStarted() || stream.isInterim):
 		return
@@ -66,7 +68,7 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 			return
 		}
 	}
-	v.reportGap(ViewerGap{Track: stream.video, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep})
+	v.reportGap(ViewerGap{Track: stream.video, From: incomplete, To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	v.streams.close(func(other *viewerStream) bool { return other.video == stream.video })
 	if !v.buffer.HasStarted() {
 		v.buffer.RestartJoin()
@@ -101,8 +103,11 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, track Tra
 
 // buildRequest returns the request that continues tracks from the viewer's position.
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
-	request := push.Request{Resume: true, From: v.nextAudio}
+	request := push.Request{Resume: true, From: v.nextAudio, AllowsChunks: !tracks.isWhole}
 	if tracks.audio {
+		if request.AllowsChunks {
+			request.AudioAfter = v.audioChunk.findResumePosition(request.From)
+		}
 		request.Tracks, request.AllowsSilence = request.Tracks.With(media.TrackAudio), true
 		if now-v.audioTime >= outageTimeout {
 			request.MaxBacklog = outageBacklog
@@ -123,14 +128,19 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 		transition = ladder.TransitionStepDown
 	}
 	from, needsKeyframe := v.newPlanner(now).FindStart(transition, v.measureSpeed(track))
+	isCurrent := v.videoChunk.End > 0 && v.lastAudio.EndPoint().Sub(v.videoEnd) < ladder.PartDuration
+	if transition == ladder.TransitionSameTrack && (isCurrent || !needsKeyframe) {
+		from, needsKeyframe = int64(v.nextVideo), false
+		request.VideoAfter = v.videoChunk.findResumePosition(v.nextVideo)
+	}
 	if v.streams.find(func(stream *viewerStream) bool { return stream.isInterim && stream.video != track }) != nil && !v.buffer.HasStarted() {
-		from, needsKeyframe = v.newPlanner(now).Newest+1, true
+		from, needsKeyframe, request.VideoAfter = v.newPlanner(now).Newest+1, true, push.FramePosition{}
 	}
 	request.Tracks, request.AlignToKeyframe, request.AllowsSubstitute = request.Tracks.With(track), needsKeyframe, true
 	v.ladder.ObserveRequest()
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
 	request.IsVideoFromZero = request.VideoFrom == 0
-	if next := v.reported[track].next; request.VideoFrom < next && needsKeyframe {
+	if next := v.reported[track].findNext(); request.VideoFrom < next && needsKeyframe {
 		// These parts arrived but were not decodable then, and are requested again.
 		v.reportGap(ViewerGap{Track: track, From: request.VideoFrom, To: next - 1, Cause: ViewerGapLadderStep})
 		v.reported[track].removeFrom(request.VideoFrom)

@@ -42,6 +42,8 @@ type viewing struct {
 	edgeURLs        []string
 	eventIDs        []string
 	statuses        []int
+	// frames has the numbers of the reported frames, by track.
+	frames [media.TrackCount][]uint64
 }
 
 func newLastMileProfile(mbps float64) emulator.Profile {
@@ -86,6 +88,13 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 				if part.Track == media.TrackAudio {
 					v.audioIndexes = append(v.audioIndexes, part.Index)
 				}
+				v.addFrames(part.Track, part.Data, 0)
+			},
+			OnChunk: func(chunk client.ViewerChunk) {
+				if chunk.Track == media.TrackAudio && chunk.EndsPart {
+					v.audioIndexes = append(v.audioIndexes, chunk.Index)
+				}
+				v.addFrames(chunk.Track, chunk.Data, chunk.OverlapEnd)
 			},
 			OnResponse: func(response client.ViewerResponse) {
 				if response.Kind == client.ViewerRequestSession {

@@ -99,8 +99,11 @@ type ViewerTrace struct {
 	OnPlaylist func(edgeURL string, track Track, playlist []byte)
 	// OnInit reports each initialization section.
 	OnInit func(track Track, data []byte)
-	// OnPart reports each part, before deduplication.
+	// OnPart reports each part that arrives whole, before deduplication. A Viewer
+	// with OnPart and without OnChunk requests only whole parts, which adds delay.
 	OnPart func(ViewerPart)
+	// OnChunk reports the frames of every other part as they arrive, before deduplication.
+	OnChunk func(ViewerChunk)
 	// OnGap reports parts that the edge or the viewer leaves out.
 	OnGap func(ViewerGap)
 	// OnState reports the first state of the serving edge, and each change of
@@ -168,6 +171,23 @@ type ViewerPart struct {
 	Started, Finished time.Time
 }
 
+// ViewerChunk is some frames of one part, or its end, or both.
+type ViewerChunk struct {
+	EdgeURL string
+	Track   Track
+	// Index is that of the part if EndsPart is set, and otherwise the lowest that can contain the frames.
+	// The end of a part can follow the chunks of later parts.
+	Index    uint64
+	EndsPart bool
+	// Data is one fMP4 fragment, or empty.
+	Data []byte
+	// OverlapEnd, unless 0, is the position on the timeline up to which another
+	// of the viewer's connections has delivered the frames in Data.
+	OverlapEnd time.Duration
+	// Started and Finished are the arrival times of the first and the last byte.
+	Started, Finished time.Time
+}
+
 // ViewerGap is a range of parts that a track leaves out.
 type ViewerGap struct {
 	Track Track
@@ -191,6 +211,7 @@ const (
 // A stall or a skip is the absence of a span.
 type ViewerPlayed struct {
 	Track Track
+	// Index is that of ViewerPart or ViewerChunk.
 	Index uint64
 	// Start and End are the wall times of the span.
 	Start, End time.Time

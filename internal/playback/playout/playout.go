@@ -44,20 +44,60 @@ const (
 	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
 	minSkip = 300 * time.Millisecond
 	// maxBufferedParts bounds each queue.
-	maxBufferedParts = 128
+	maxBufferedParts = 256
+	// roundingError is the largest distance between spans that are contiguous in ticks.
+	roundingError = time.Microsecond
 )
 
-// Part is the timing of one received part.
+// Part is the timing of one received part or chunk. A Buffer merges consecutive chunks with one Index.
 type Part struct {
 	Track media.Track
 	// Hold marks audio that the origin wrote while the host was silent.
-	Hold  bool
+	Hold bool
+	// Index is a lower bound for a chunk.
 	Index uint64
 	// Start and End are positions on the timeline.
 	Start, End time.Duration
 	// Captured is when the host captured Start. Video does not need it.
 	Captured time.Duration
-	arrived  time.Duration
+	// arrived is the time of the latest merged chunk of audio, and of the first of video.
+	// lastOffset runs from Start to the start of the latest.
+	arrived, lastOffset time.Duration
+}
+
+// Point is a position on the timeline of a generation. Each generation has its own timeline.
+type Point struct {
+	Generation uint64
+	Position   time.Duration
+}
+
+// Sub returns the distance from other to p, which is an hour if their generations differ.
+func (p Point) Sub(other Point) time.Duration {
+	if order := cmp.Compare(p.Generation, other.Generation); order != 0 {
+		return time.Duration(order) * time.Hour
+	}
+	return p.Position - other.Position
+}
+
+// StartPoint returns Start with its generation.
+func (p *Part) StartPoint() Point { return Point{uint64(media.GenerationOf(p.Index)), p.Start} }
+
+// EndPoint returns End with its generation.
+func (p *Part) EndPoint() Point { return Point{uint64(media.GenerationOf(p.Index)), p.End} }
+
+// TrimBefore removes what precedes point, and reports whether anything is left.
+func (p *Part) TrimBefore(point Point) bool {
+	if p.EndPoint().Sub(point) <= roundingError {
+		return false
+	}
+	if overlap := point.Sub(p.StartPoint()); overlap > 0 {
+		p.Start, p.Captured = p.Start+overlap, p.Captured+overlap
+	}
+	return true
+}
+
+func (p *Part) isContinuedBy(next Part) bool {
+	return p.Track == next.Track && p.Index == next.Index && p.Hold == next.Hold && (next.Start-p.End).Abs() <= roundingError
 }
 
 // Span is a range of one part that played without interruption.
@@ -145,10 +185,18 @@ func (b *Buffer) FindPlayhead(now time.Duration) (index uint64, progress float64
 	return b.audio[0].Index, float64(b.FindCaptureTime(now)-b.audio[0].Captured) / float64(ladder.PartDuration), true
 }
 
+// FindPosition returns the point that is playing at now, or false if the clock is stopped.
+func (b *Buffer) FindPosition(now time.Duration) (Point, bool) {
+	if !b.playing {
+		return Point{}, false
+	}
+	return Point{b.audio[0].StartPoint().Generation, b.position + time.Duration(float64(now-b.clock)*b.rate)}, true
+}
+
 // RestartJoin drops the video of a join that has not started to play, and waits for other video.
 func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
 
-// AddAudio appends the next part of the master clock.
+// AddAudio appends the next part or chunk of the master clock.
 func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.Advance(now)
 	if b.playing && b.rate == drainingRate {
@@ -157,36 +205,46 @@ func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
 		b.waitingSince, b.waitingAge = now, age
 	}
-	if len(b.audio) < maxBufferedParts {
-		part.arrived = now
+	part.arrived = now
+	if count := len(b.audio); count > 0 && b.audio[count-1].isContinuedBy(part) {
+		last := &b.audio[count-1]
+		last.End, last.arrived, last.lastOffset = part.End, now, part.Start-last.Start
+	} else if count < maxBufferedParts {
 		b.audio = append(b.audio, part)
 	}
 	b.Advance(now)
 }
 
-// AddVideo adds a decodable video part. It replaces buffered parts of a lower
-// rendition from its index on, and yields to those of a higher one.
+// AddVideo adds decodable video. It replaces what has not played of a lower rendition,
+// and yields to the rest of the buffered video. Before playback it replaces any other rendition.
 func (b *Buffer) AddVideo(now time.Duration, part Part) {
 	b.Advance(now)
 	part.arrived = now
-	if position := slices.IndexFunc(b.video, func(other Part) bool { return other.Index >= part.Index }); position >= 0 {
-		if b.video[position].Track < part.Track && b.started {
-			return
-		}
-		if b.playing && b.audio[0].Index >= part.Index {
-			// The part is already on screen in another rendition.
-			b.video = b.video[:position+1]
-			if b.video[position].Index == part.Index {
+	playhead, isPlaying := b.FindPosition(now)
+	isLate := isPlaying && playhead.Sub(part.StartPoint()) > 0
+	if count := len(b.video); count > 0 {
+		if last := b.video[count-1].Track; last > part.Track || last != part.Track && !b.started {
+			if isLate && !part.TrimBefore(playhead) {
 				return
 			}
+			b.removeVideoFrom(part.StartPoint())
+		} else if !part.TrimBefore(b.video[count-1].EndPoint()) {
+			return
 		}
-		b.video = b.video[:position]
 	}
-	if len(b.video) == maxBufferedParts {
-		b.video = slices.Delete(b.video, 0, 1)
+	if count := len(b.video); count > 0 && !isLate && b.video[count-1].isContinuedBy(part) {
+		b.video[count-1].End = part.End
+	} else {
+		b.video = append(slices.Delete(b.video, 0, count/maxBufferedParts), part)
 	}
-	b.video = append(b.video, part)
 	b.Advance(now)
+}
+
+func (b *Buffer) removeVideoFrom(point Point) {
+	b.video = slices.DeleteFunc(b.video, func(part Part) bool { return part.StartPoint().Sub(point) >= 0 })
+	if count := len(b.video); count > 0 && b.video[count-1].EndPoint().Sub(point) > 0 {
+		b.video[count-1].End = point.Position
+	}
 }
 
 // Advance reports the parts that have finished by now, and starts the clock if it can.
@@ -266,13 +324,13 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.beginPart(b.audio[0].Start)
 		return
 	}
-	first, position := b.findPosition(now)
+	first, position := b.findTargetPosition(now)
 	if now < max(joinDeadline, b.waitingSince+minJoinWait) {
-		for ; len(b.video) > 0 && b.audio[first].Index < b.video[0].Index && first+1 < len(b.audio); first++ {
+		for ; len(b.video) > 0 && b.precedesVideo(first) && first+1 < len(b.audio); first++ {
 			position = b.audio[first+1].Start
 		}
 		// With a reserve the target is known, and a slow link would take long to deliver its backlog.
-		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && b.audio[first].Index >= b.video[0].Index
+		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && !b.precedesVideo(first)
 		if !b.IsLive && (!b.Pacer.KeepsReserve || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
 			return
 		}
@@ -282,9 +340,15 @@ func (b *Buffer) tryStart(now time.Duration) {
 	b.beginPart(position)
 }
 
-// findPosition returns the point that was captured the target before now, but
-// not later than the start of the newest part.
-func (b *Buffer) findPosition(now time.Duration) (audioIndex int, position time.Duration) {
+// precedesVideo reports whether most of audio[index] is before the buffered video, which must not be empty.
+func (b *Buffer) precedesVideo(index int) bool {
+	audio := &b.audio[index]
+	return 2*b.video[0].StartPoint().Sub(audio.StartPoint()) > audio.End-audio.Start
+}
+
+// findTargetPosition returns the point that was captured the target before now, but
+// not later than the start of the newest part or chunk.
+func (b *Buffer) findTargetPosition(now time.Duration) (audioIndex int, position time.Duration) {
 	limit := len(b.audio) - 1
 	captured := now - b.Pacer.Target()
 	if !b.isLate {
@@ -295,7 +359,8 @@ func (b *Buffer) findPosition(now time.Duration) (audioIndex int, position time.
 			return index, part.Start + max(offset, 0)
 		}
 	}
-	return limit, b.audio[limit].Start
+	newest := &b.audio[limit]
+	return limit, newest.Start + min(max(captured-newest.Captured, 0), newest.lastOffset)
 }
 
 // beginPart starts audio[0] at position, or skips forward if that is too late.
@@ -303,7 +368,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	b.position = position
 	b.delay = b.clock - b.audio[0].Captured - (position - b.audio[0].Start)
 	if b.delay > b.maxDelay {
-		first, _ := b.findPosition(b.clock)
+		first, _ := b.findTargetPosition(b.clock)
 		gain := b.audio[first].Captured - b.audio[0].Captured
 		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
@@ -330,7 +395,7 @@ func (b *Buffer) playUntil(end time.Duration) {
 	wallEnd := b.toWallTime(end)
 	b.output.Play(Span{audio.Track, audio.Index, b.clock, wallEnd, b.position, end, b.delay})
 	rung := ladder.AudioOnly
-	finishedCount := 0
+	finishedCount, shown := 0, time.Duration(0)
 	for _, video := range b.video {
 		// Each generation has its own timeline.
 		order := cmp.Compare(media.GenerationOf(video.Index), media.GenerationOf(audio.Index))
@@ -347,7 +412,7 @@ func (b *Buffer) playUntil(end time.Duration) {
 		if order < 0 || mediaStart >= mediaEnd {
 			continue
 		}
-		if video.Index == audio.Index || 2*(mediaEnd-mediaStart) > audio.End-audio.Start {
+		if shown += mediaEnd - mediaStart; video.Index == audio.Index || 2*shown > end-b.position {
 			rung = video.Track.Rendition()
 		}
 		b.playVideo(video, mediaStart, mediaEnd)

@@ -43,7 +43,7 @@ func (g *Generator) newSessionTrace(v *viewer, channel int) *sessionTrace {
 func (t *sessionTrace) getCallbacks() client.ViewerTrace {
 	return client.ViewerTrace{
 		OnResponse: t.handleResponse, OnEntry: t.handleEntry, OnPlaylist: t.handlePlaylist, OnPart: t.handlePart,
-		OnGap: t.handleGap, OnState: t.handleState, OnPlayed: t.handlePlayed,
+		OnChunk: t.handleChunk, OnGap: t.handleGap, OnState: t.handleState, OnPlayed: t.handlePlayed,
 	}
 }
 
@@ -101,6 +101,19 @@ func (t *sessionTrace) handlePart(part client.ViewerPart) {
 		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), Flags: history.FlagFallback.If(part.Fallback),
 		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: frames, Samples: t.samples,
 	})
+}
+
+func (t *sessionTrace) handleChunk(chunk client.ViewerChunk) {
+	event := history.Event{Node: t.generator.findNode(chunk.EdgeURL), Track: chunk.Track, Index: chunk.Index, Requested: t.joined, Time: t.toOffset(chunk.Started)}
+	if len(chunk.Data) > 0 {
+		frames := event
+		frames.Frames, t.samples = describeFrames(t.samples[:0], chunk.Data, t.channel, chunk.Track, t.generator.start, chunk.OverlapEnd)
+		frames.Kind, frames.Size, frames.Samples = history.KindChunk, len(chunk.Data), t.samples
+		t.emit(frames)
+	}
+	if event.Kind = history.KindPartEnd; chunk.EndsPart {
+		t.emit(event)
+	}
 }
 
 func (t *sessionTrace) handleGap(gap client.ViewerGap) {
