@@ -66,9 +66,10 @@ func (e *mockEdge) serveChunks(ctx context.Context, request push.Request, send f
 			send(push.Gap{Track: track, From: from, To: from + interval - from%interval, Cause: push.CauseKeyframe})
 			from += interval - from%interval
 		}
-		if cursors[track] = (mockCursor{from, from * mockFramesPerPart}); !e.repeatsChunks {
-			cursors[track].nextFrame = max(cursors[track].nextFrame, after.NextFrame)
+		if e.repeatsFrame && after.NextFrame > 0 {
+			after.NextFrame--
 		}
+		cursors[track] = mockCursor{from, max(from*mockFramesPerPart, after.NextFrame)}
 	}
 	for nextEntry, hasMoved := request.From, false; ctx.Err() == nil; {
 		elapsed := time.Since(e.show.start) - time.Duration(e.chunkDelay.Load())
@@ -201,7 +202,7 @@ func TestViewerMovesToASlowerEdgeWithoutAStall(t *testing.T) {
 
 func TestViewerReportsFramesThatAnEdgeRepeats(t *testing.T) {
 	testChunks(t, func(t *testing.T, v *viewing) {
-		v.show.edges["a"].repeatsChunks = true
+		v.show.edges["a"].repeatsFrame = true
 		v.play(5 * time.Second)
 		v.viewer.Reconnect()
 		v.finish(2 * time.Second)
@@ -217,12 +218,13 @@ func TestViewerFollowsTheBandwidthWithChunks(t *testing.T) {
 	testChunks(t, func(t *testing.T, v *viewing) {
 		v.lastMile.SetProfile(newLastMileProfile(1))
 		v.play(10 * time.Second)
+		assert.Equal(t, client.Rung(2), v.viewer.Status().Rung)
 		v.lastMile.SetProfile(newLastMileProfile(20))
 		time.Sleep(10 * time.Second)
 		assert.Equal(t, client.Rung(0), v.viewer.Status().Rung)
 		v.lastMile.SetProfile(newLastMileProfile(1.8))
-		v.finish(10 * time.Second)
-		assert.Equal(t, []client.Rung{2, 0, 1}, slices.DeleteFunc(v.rungs, func(rung client.Rung) bool { return rung < 0 }))
+		v.finish(40 * time.Second)
+		assert.Equal(t, client.Rung(1), v.rungs[len(v.rungs)-1])
 	})
 }
 

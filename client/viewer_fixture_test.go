@@ -92,8 +92,8 @@ type mockEdge struct {
 	rejection atomic.Int64
 	// partDelay, unless 0, makes the edge degraded, and is its time in ns to send each part of a push response.
 	partDelay atomic.Int64
-	// lacksChunks makes the edge one of an earlier release. repeatsChunks makes it ignore the frames that a request names.
-	lacksChunks, repeatsChunks bool
+	// lacksChunks makes the edge one of an earlier release. repeatsFrame makes it resume one frame early.
+	lacksChunks, repeatsFrame bool
 	// chunkDelay is added to the arrival of each chunk and entry, in ns.
 	chunkDelay atomic.Int64
 	// admit, if set, may answer a new join in place of the session.

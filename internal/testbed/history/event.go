@@ -25,7 +25,7 @@ const (
 	// push), Requested, Index to LastIndex, and their Capture and LastCapture. A
 	// push entry also sets Hash.
 	KindListing
-	// KindPart is a received part: Node, Track, Index, Requested, Hash, Size,
+	// KindPart is a part that arrived from Time to End: Node, Track, Index, Requested, Hash, Size,
 	// Flags, Frames and Samples.
 	KindPart
 	// KindGap is a signalled gap: Track, Index to LastIndex, Text (the cause) and Flags.

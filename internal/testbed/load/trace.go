@@ -98,7 +98,7 @@ func (t *sessionTrace) handlePart(part client.ViewerPart) {
 	frames, t.samples = describeFrames(t.samples[:0], part.Data, t.channel, part.Track, t.generator.start, 0)
 	t.emit(history.Event{
 		Kind: history.KindPart, Node: t.generator.findNode(part.EdgeURL), Track: part.Track, Index: part.Index,
-		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), Flags: history.FlagFallback.If(part.Fallback),
+		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), End: t.toOffset(part.Finished), Flags: history.FlagFallback.If(part.Fallback),
 		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: frames, Samples: t.samples,
 	})
 }
@@ -108,7 +108,7 @@ func (t *sessionTrace) handleChunk(chunk client.ViewerChunk) {
 	if len(chunk.Data) > 0 {
 		frames := event
 		frames.Frames, t.samples = describeFrames(t.samples[:0], chunk.Data, t.channel, chunk.Track, t.generator.start, chunk.OverlapEnd)
-		frames.Kind, frames.Size, frames.Samples = history.KindChunk, len(chunk.Data), t.samples
+		frames.Kind, frames.End, frames.Size, frames.Samples = history.KindChunk, t.toOffset(chunk.Finished), len(chunk.Data), t.samples
 		t.emit(frames)
 	}
 	if event.Kind = history.KindPartEnd; chunk.EndsPart {
