@@ -6,7 +6,7 @@
 // arbitrary origin. The caller runs one Controller for each node, and serializes
 // its calls:
 //
-//  1. Every Interval it calls Update, and applies MaxBitrate and Reduction. It reports each
+//  1. Every Interval it calls Update, and applies MaxBitrate, Reduction and WriteInterval. It reports each
 //     change of the node's health to SetCondition.
 //  2. It sends the Request of PlanPoll to the neighbors that PlanPoll names. It
 //     passes each one's MakeOffer to SetOffer, or a failure to SetUnreachable.
@@ -81,7 +81,9 @@ type Sample struct {
 	// CPUUtilization is the process's CPU time as a share of its cores.
 	CPUUtilization float64
 	ViewerCount    int
-	Machine        Machine
+	// StreamingViewerCount is those of ViewerCount that get chunks.
+	StreamingViewerCount int
+	Machine              Machine
 	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
 	Audiences []Audience
 }
@@ -129,9 +131,10 @@ type Controller struct {
 	withinLimitTime time.Duration
 	// moveCount viewers remain to be moved in this Interval. recentMoves have
 	// been told to, and may still be counted as viewers.
-	moveCount   int
-	recentMoves recentCount
-	reduction   float64
+	moveCount     int
+	recentMoves   recentCount
+	reduction     float64
+	writeInterval time.Duration
 }
 
 // New returns the Controller of an idle, healthy node without neighbors.
@@ -156,7 +159,8 @@ func (c *Controller) SetCondition(condition Condition) { c.condition = condition
 // Update takes the measurement of the Interval that ends at now.
 func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.egress.update(now, sample.Audiences, sample.ViewerCount)
-	c.load.update(sample)
+	c.load.update(sample, weighViewers(sample, c.writeInterval))
+	c.updateWriteInterval(sample)
 	c.neighbors.advance(now)
 	c.senders.expire(now)
 	c.recentMoves.advance()

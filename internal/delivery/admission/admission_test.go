@@ -28,6 +28,8 @@ type modelNode struct {
 	// pause is added to the next sample's lag.
 	pause       time.Duration
 	viewerCount int
+	// isStreaming makes every viewer accept chunks.
+	isStreaming bool
 	// arrivals has the viewers that were sent here, by the Interval in which they count.
 	arrivals                                           [3]int
 	movedCount, redirectCount, refusedCount, pollCount int
@@ -35,7 +37,22 @@ type modelNode struct {
 
 // measureDemand returns the CPU time that the node needs, as a share of what it gets. A reduced viewer costs half.
 func (n *modelNode) measureDemand() float64 {
-	return float64(n.viewerCount) / n.speed * math.Pow(0.5, n.Reduction())
+	return n.measureCost() / n.speed * math.Pow(0.5, n.Reduction())
+}
+
+// measureCost has a higher cost of single frames than the Controller assumes: 2.25 times that of whole parts.
+func (n *modelNode) measureCost() float64 {
+	if !n.isStreaming {
+		return float64(n.viewerCount)
+	}
+	return float64(n.viewerCount) * (0.75 + 0.05/max(n.WriteInterval(), time.Second/30).Seconds())
+}
+
+func (n *modelNode) countStreamingViewers() int {
+	if !n.isStreaming || n.WriteInterval() == MaxWriteInterval {
+		return 0
+	}
+	return n.viewerCount
 }
 
 // measureLag follows a measured edge, where it rises steeply just below saturation.
@@ -116,8 +133,8 @@ func (m *model) run(duration time.Duration, step func()) {
 			audience.ViewerCounts[audience.selectRendition(node.MaxBitrate())] = node.viewerCount
 			node.SetCondition(node.condition)
 			node.Update(m.now, Sample{
-				Lag: node.measureLag() + node.pause, LoopUtilization: min(1, node.measureDemand()), CPUUtilization: min(float64(node.viewerCount), node.speed) / node.cores,
-				ViewerCount: node.viewerCount, Audiences: []Audience{audience},
+				Lag: node.measureLag() + node.pause, LoopUtilization: min(1, node.measureDemand()), CPUUtilization: min(node.measureCost(), node.speed) / node.cores,
+				ViewerCount: node.viewerCount, StreamingViewerCount: node.countStreamingViewers(), Audiences: []Audience{audience},
 				Machine: Machine{ID: node.name, Utilization: min(1, float64(node.viewerCount)/cmp.Or(node.machineCapacity, math.Inf(1)))},
 			})
 			node.pause = 0
@@ -529,4 +546,31 @@ func TestExcessViewersAreMovedOnceWhileAViewerSampleStillCountsThem(t *testing.T
 		counts = append(counts, count)
 	}
 	assert.Equal(t, 40, counts[100])
+}
+
+func TestStreamingViewersGetLongerChunksBeforeAnyoneIsRefused(t *testing.T) {
+	for _, joinCount := range []int{5, 40} {
+		m := newModel(Limits{}, 1000, "wa0")
+		node := m.nodes[0]
+		node.isStreaming, node.viewerCount = true, 300
+		m.run(5*time.Second, nil)
+		require.Zero(t, node.WriteInterval(), "single frames at two thirds of the CPU time")
+
+		m.run(30*time.Second, func() { m.join(node, min(joinCount, 600-node.viewerCount)) })
+		require.Zero(t, node.refusedCount)
+		require.Greater(t, node.WriteInterval(), 2*frameInterval)
+		require.Less(t, node.WriteInterval(), MaxWriteInterval)
+		require.Less(t, node.measureDemand(), 0.9)
+
+		for node.refusedCount == 0 {
+			m.run(Interval, func() { m.join(node, joinCount) })
+		}
+		require.Equal(t, MaxWriteInterval, node.WriteInterval())
+		require.Greater(t, node.viewerCount, 900)
+
+		node.viewerCount = 200
+		m.run(8*time.Second, nil)
+		require.Zero(t, node.WriteInterval())
+		m.requireNormal(t)
+	}
 }

@@ -58,9 +58,10 @@ type loadEstimator struct {
 	machine                         Machine
 }
 
-func (e *loadEstimator) update(sample Sample) {
+// update counts viewers by weightedViewerCount, so every limit is the number that fit with whole parts.
+func (e *loadEstimator) update(sample Sample, weightedViewerCount float64) {
 	copy(e.samples[1:], e.samples[:])
-	e.samples[0] = loopLoad{sample.Lag, min(1, max(sample.LoopUtilization, float64(sample.Lag)/float64(partDuration))), float64(sample.ViewerCount)}
+	e.samples[0] = loopLoad{sample.Lag, min(1, max(sample.LoopUtilization, float64(sample.Lag)/float64(partDuration))), weightedViewerCount}
 	e.loopLoad = loopLoad{lag: sample.Lag}
 	for index, recent := range e.samples {
 		e.viewerCount += recent.viewerCount / sampleCount
@@ -71,7 +72,7 @@ func (e *loadEstimator) update(sample Sample) {
 	e.cpuUtilization += smoothingWeight * (sample.CPUUtilization - e.cpuUtilization)
 	e.machine.ID = sample.Machine.ID
 	e.machine.Utilization += smoothingWeight * (sample.Machine.Utilization - e.machine.Utilization)
-	e.meanViewerCount += smoothingWeight * (float64(sample.ViewerCount) - e.meanViewerCount)
+	e.meanViewerCount += smoothingWeight * (weightedViewerCount - e.meanViewerCount)
 }
 
 // measureLoop returns the loop's utilization as a share of that at which the node is full.
@@ -80,6 +81,11 @@ func (e *loadEstimator) measureLoop() float64 {
 		return e.utilization / contendedUtilization
 	}
 	return e.utilization / maxLoopUtilization
+}
+
+// measureProcessors returns the higher of the loop's and the process's utilization, each as a share of its limit.
+func (e *loadEstimator) measureProcessors() float64 {
+	return max(e.measureLoop(), e.cpuUtilization/maxCPUUtilization)
 }
 
 func (e *loadEstimator) isSaturated() bool {
@@ -98,7 +104,7 @@ func (e *loadEstimator) estimateOverload() float64 {
 
 // measure returns the load of the node with viewerCount viewers.
 func (e *loadEstimator) measure(viewerCount int) float64 {
-	load := max(float64(e.lag)/float64(busyLag), e.measureLoop(), e.cpuUtilization/maxCPUUtilization)
+	load := max(float64(e.lag)/float64(busyLag), e.measureProcessors())
 	if e.limits.Viewers > 0 {
 		load = max(load, float64(viewerCount)/float64(e.limits.Viewers))
 	}
@@ -128,5 +134,5 @@ func (e *loadEstimator) findViewerLimit(hasBacklog bool) int {
 
 // estimateCapacity extrapolates the number of viewers that would keep the node's processors busy.
 func (e *loadEstimator) estimateCapacity() float64 {
-	return min(unlimited, max(e.viewerCount, minViewerLimit)/max(e.measureLoop(), e.cpuUtilization/maxCPUUtilization))
+	return min(unlimited, max(e.viewerCount, minViewerLimit)/e.measureProcessors())
 }

@@ -123,6 +123,16 @@ func (o *Output) Close() { o.isDone = true }
 // writes nothing must call Wait or Close.
 func (o *Output) Wait(signal *Signal, topic Topic) { o.signal, o.topic = signal, topic }
 
+// Take appends the body of this Poll to buffer and resets o, for a caller that polls an Exchange without a server.
+func (o *Output) Take(buffer []byte) (body []byte, needsPoll bool) {
+	for _, chunk := range o.chunks {
+		buffer = append(buffer, chunk...)
+	}
+	needsPoll = !o.isDone && o.signal == nil
+	o.reset()
+	return buffer, needsPoll
+}
+
 func (o *Output) reset() {
 	clear(o.chunks)
 	*o = Output{fields: o.fields[:0], chunks: o.chunks[:0]}

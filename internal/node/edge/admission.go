@@ -48,6 +48,8 @@ type admitter struct {
 	hasMoves   atomic.Bool
 	maxBitrate atomic.Int64
 	reduction  atomic.Uint64
+	// writeInterval, in nanoseconds, does the same.
+	writeInterval atomic.Int64
 
 	mutex      sync.Mutex // guards the fields below
 	controller *admission.Controller
@@ -90,7 +92,7 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), Machine: a.readMachine()}
+	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), StreamingViewerCount: s.countStreamingViewers(), Machine: a.readMachine()}
 	a.loadNeighborhood()
 	self := s.getSelf()
 	if self.Capacity.EgressBitsPerSecond > 0 {
@@ -108,12 +110,17 @@ func (a *admitter) update(lag httpserver.Lag) {
 	a.controller.Update(now, sample)
 
 	a.hasMoves.Store(a.controller.MoveCount() > 0)
+	a.writeInterval.Store(int64(a.controller.WriteInterval()))
 	a.reduction.Store(math.Float64bits(a.controller.Reduction()))
 	if maxBitrate := int64(a.controller.MaxBitrate()); a.maxBitrate.Swap(maxBitrate) != maxBitrate {
 		s.env.Logger.Info("highest offered bitrate changed", "bits_per_second", maxBitrate, "viewers", sample.ViewerCount)
 	}
 	s.metrics.observeAdmission(a.controller)
 }
+
+func (a *admitter) getWriteInterval() time.Duration { return time.Duration(a.writeInterval.Load()) }
+
+func (a *admitter) allowsChunks() bool { return a.getWriteInterval() < admission.MaxWriteInterval }
 
 func (a *admitter) setCondition(condition admission.Condition) {
 	a.mutex.Lock()

@@ -42,6 +42,7 @@ type channel struct {
 	// signal has one topic for each track. TrackIndex is for entries alone.
 	signal httpserver.Signal
 	view   atomic.Pointer[view]
+	chunks [media.TrackCount]chunkList
 	usage  usage
 	// renderMutex lets one exchange at a time render a playlist.
 	renderMutex      sync.Mutex
@@ -54,6 +55,7 @@ type channel struct {
 	// next becomes the view at the next publish.
 	next view
 	access
+	waker chunkWaker
 	// changed has the topics to broadcast at the next publish.
 	changed httpserver.TopicSet
 	// requestTime is when each video track was first requested from the feed.
@@ -85,6 +87,7 @@ func newChannel(service *Service, record *cluster.Channel) *channel {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timer = time.AfterFunc(heartbeatInterval, c.refresh)
+	c.waker.timer = time.AfterFunc(heartbeatInterval, c.handleWakeupTimer)
 	c.subscription = service.source.subscribe(record.ID, c)
 	c.applyRecord(record)
 	c.publish(service.now())
@@ -122,6 +125,7 @@ func (c *channel) addSlot(added *slot) {
 			c.service.env.Logger.Warn("omitting a track", "channel", c.id, "error", err)
 		}
 	}
+	c.dropSupersededChunks(entry)
 	for track := range c.next.demandedTracks.All() {
 		if entry.Index >= c.next.requestedFrom[track] {
 			added.tracks[track].deadline.Store(max(now.Add(videoTimeout).UnixNano(), c.requestTime[track].Add(backfillTimeout).UnixNano()))
@@ -209,6 +213,15 @@ func (c *channel) publishToAll() {
 func (c *channel) dropSlots(count int) {
 	c.next.window, c.next.listed, c.incomplete = slices.Clone(c.next.window[count:]), [media.TrackCount]*slot{}, nil
 	c.next.isWarm = c.next.isWarm && len(c.next.window) > 0
+	for track := range c.chunks {
+		c.chunks[track].clear()
+	}
+}
+
+// storeView replaces the view with a copy of next.
+func (c *channel) storeView() {
+	c.next.serial++
+	c.view.Store(new(c.next))
 }
 
 // retire ends the subscription of a channel that no request refers to.
@@ -220,9 +233,9 @@ func (c *channel) retire() {
 	c.subscription.Close()
 	// An idle connection's exchange may still refer to c, and must not hold its media.
 	c.dropSlots(len(c.next.window))
-	c.view.Store(new(c.next))
+	c.storeView()
 	// After a pause of the process, a request may still be waiting for its timeout.
-	c.signal.Broadcast(httpserver.AllTopics)
+	c.wakeAll()
 }
 
 // alarm is the earliest of several times.
@@ -264,11 +277,13 @@ func (c *channel) publish(now time.Time) {
 		}
 	}
 	c.updateStatus(now, &wakeup)
-	c.view.Store(new(c.next))
+	c.storeView()
 	if c.changed != 0 {
 		c.signal.Broadcast(c.changed)
+		c.scheduleWakeups(c.changed, now)
 		c.changed = 0
 	}
+	c.broadcastDueWakeups(now)
 	c.timer.Reset(wakeup.time.Sub(now))
 }
 
@@ -336,6 +351,3 @@ func (v *view) encodeStatus(state *status, available media.TrackSet, now time.Ti
 		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available,
 	}.AppendTo(nil)
 }
-
-// PutChunk implements feed.Sink.
-func (c *channel) PutChunk(*media.Chunk) {}

@@ -51,13 +51,15 @@ func (u *lastUse) retireIfIdle(now time.Time, timeout time.Duration) bool {
 
 // usage is what exchanges record about the viewers of a channel.
 type usage struct {
-	channel           lastUse
-	tracks, playlists [media.TrackCount]lastUse
+	channel                   lastUse
+	tracks, playlists, chunks [media.TrackCount]lastUse
 	// pushResponses counts open responses by each track that they carry.
 	// TrackIndex counts all of them.
 	pushResponses [media.TrackCount]atomic.Int32
 	// starvedResponses counts those of pushResponses whose latest video part was omitted.
 	starvedResponses [media.TrackCount]atomic.Int32
+	// chunkViewers counts the responses with audio that accept chunks.
+	chunkViewers atomic.Int32
 	// waitingJoins counts the requests for a multivariant playlist in progress.
 	waitingJoins atomic.Int64
 	// servedParts counts parts served over LL-HLS since the last viewer sample.
@@ -105,6 +107,30 @@ func (c *channel) requireVideo(current *view, track media.Track, index uint64, n
 	}
 	c.publish(now)
 	return c.view.Load()
+}
+
+// requireChunks makes the feed deliver the chunks of tracks, whose video must be demanded.
+func (c *channel) requireChunks(current *view, tracks media.TrackSet, now time.Time) {
+	if !c.service.admission.allowsChunks() {
+		return
+	}
+	tracks = tracks.Without(media.TrackIndex).Without(media.TrackSlate)
+	for track := range tracks.All() {
+		c.usage.chunks[track].renew(now)
+	}
+	if tracks&^current.streamedTracks != 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.setStreamedTracks(c.next.streamedTracks | tracks)
+		c.publish(now)
+	}
+}
+
+func (c *channel) setStreamedTracks(tracks media.TrackSet) {
+	if tracks != c.next.streamedTracks {
+		c.next.streamedTracks = tracks
+		c.sendDemand()
+	}
 }
 
 func (c *channel) requestBackfill(track media.Track, index uint64, now time.Time) {
@@ -173,7 +199,7 @@ func (c *channel) setDemand(tracks, playlists media.TrackSet) {
 }
 
 func (c *channel) sendDemand() {
-	c.subscription.SetDemand(feed.Demand{Tracks: c.next.demandedTracks, Playlists: c.next.demandedPlaylists, ViewerCount: max(1, c.viewerCount)})
+	c.subscription.SetDemand(feed.Demand{Tracks: c.next.demandedTracks, Playlists: c.next.demandedPlaylists, Streamed: c.next.streamedTracks, ViewerCount: max(1, c.viewerCount)})
 }
 
 // releaseIdleTracks withdraws the demand for what no viewer has requested lately,
@@ -195,6 +221,11 @@ func (c *channel) releaseIdleTracks(viewerCount int, now time.Time) {
 			for _, slot := range c.next.window {
 				slot.tracks[track].deadline.Store(0)
 			}
+		}
+	}
+	for track := range media.Track(media.TrackCount) {
+		if c.chunks[track].trim(now); c.usage.chunks[track].isIdle(now, trackIdleTimeout) {
+			c.setStreamedTracks(c.next.streamedTracks.Without(track))
 		}
 	}
 	if viewerCount != c.viewerCount {

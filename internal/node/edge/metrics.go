@@ -27,6 +27,7 @@ type metrics struct {
 	channels, degradedChannels           prometheus.Gauge
 	maxContentAge, isDegraded            prometheus.Gauge
 	load, loopLag, maxBitrate, reduction prometheus.Gauge
+	writeInterval                        prometheus.Gauge
 	contentAge                           prometheus.Histogram
 	playerBuffer, playerDelay            prometheus.Histogram
 	playerStalls                         prometheus.Counter
@@ -44,14 +45,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.1, .2, .3, .4, .6, .8, 1, 1.25, 1.5, 2, 3, 6}})
 	}
 	m := &metrics{
-		fallbacks:  newCounters("slate_fallbacks_total", "Responses in which the slate or a lower rendition replaced video.").WithLabelValues(),
-		failures:   newCounters("failed_requests_total", "Responses with a status other than 200.", "status"),
-		joins:      newCounters("joins_total", "Join requests by result: admitted, redirected or refused.", "result"),
-		moves:      newCounters("moves_total", "Viewers that the node asked to continue elsewhere because it is slow or impaired.").WithLabelValues(),
-		load:       newGauge("load_ratio", "Demand for the node's scarcest resource, as a share of it."),
-		loopLag:    newGauge("loop_lag_seconds", "Time for which the event loops have kept viewers waiting throughout the last 800 ms."),
-		reduction:  newGauge("rendition_reduction", "Mean number of renditions by which push viewers step down because the node is saturated."),
-		maxBitrate: newGauge("max_bitrate_bits_per_second", "Bitrate above which the node withholds renditions for lack of egress, or 0 if it withholds none."),
+		fallbacks:     newCounters("slate_fallbacks_total", "Responses in which the slate or a lower rendition replaced video.").WithLabelValues(),
+		failures:      newCounters("failed_requests_total", "Responses with a status other than 200.", "status"),
+		joins:         newCounters("joins_total", "Join requests by result: admitted, redirected or refused.", "result"),
+		moves:         newCounters("moves_total", "Viewers that the node asked to continue elsewhere because it is slow or impaired.").WithLabelValues(),
+		load:          newGauge("load_ratio", "Demand for the node's scarcest resource, as a share of it."),
+		loopLag:       newGauge("loop_lag_seconds", "Time for which the event loops have kept viewers waiting throughout the last 800 ms."),
+		reduction:     newGauge("rendition_reduction", "Mean number of renditions by which push viewers step down because the node is saturated."),
+		maxBitrate:    newGauge("max_bitrate_bits_per_second", "Bitrate above which the node withholds renditions for lack of egress, or 0 if it withholds none."),
+		writeInterval: newGauge("write_interval_seconds", "Least time between two writes of chunks to a viewer. At 0.2 the node sends whole parts."),
 		viewers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "viewers", Help: "Viewers by protocol and by the track that they play."},
 			[]string{"protocol", "rung"}),
 		channels:         newGauge("channels", "Channels that the node is subscribed to."),
@@ -75,6 +77,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) observeAdmission(controller *admission.Controller) {
 	m.load.Set(controller.Load())
 	m.reduction.Set(controller.Reduction())
+	m.writeInterval.Set(controller.WriteInterval().Seconds())
 	m.loopLag.Set(controller.Lag().Seconds())
 	if maxBitrate := controller.MaxBitrate(); maxBitrate == admission.NoMaxBitrate {
 		m.maxBitrate.Set(0)

@@ -47,9 +47,11 @@ type pushStream struct {
 	gapCause             push.Cause
 	nextEntry, nextVideo uint64
 	// shedBefore is the index before which video is omitted to let audio catch up.
-	shedBefore           uint64
-	sentStatus           *status
-	audioInit, videoInit *initSection
+	shedBefore   uint64
+	sentStatus   *status
+	audio, video trackOutput
+	// settledSerial is that of the view that has nothing left for the response, or 0.
+	settledSerial uint64
 	// rank decides whether the viewer is among those whose renditions a saturated node lowers.
 	rank float32
 	// substitute is the video track from the next keyframe on.
@@ -66,6 +68,7 @@ func (e *exchange) startPush(query []byte) *failure {
 	if request.VideoFrom != 0 || request.IsVideoFromZero {
 		e.push.nextVideo = request.VideoFrom
 	}
+	e.push.audio.cursor, e.push.video.cursor = newFrameCursor(request.AudioAfter, request.From), newFrameCursor(request.VideoAfter, request.From)
 	if request.AlignToKeyframe || !request.Resume {
 		e.push.gapCause = push.CauseKeyframe
 	}
@@ -84,6 +87,9 @@ func (e *exchange) countPushResponse(change int32) {
 	e.service.pushResponses.Add(int64(change))
 	if e.push.request.Tracks.Contains(media.TrackAudio) {
 		e.service.pushViewers.Add(int64(change))
+		if e.push.request.AllowsChunks {
+			e.channel.usage.chunkViewers.Add(change)
+		}
 	}
 }
 
@@ -107,6 +113,11 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		endPush(output, reason)
 		return
 	}
+	if stream.settledSerial == current.serial {
+		e.writeAudioChunks(output, current, now)
+		e.finishPoll(output, current, now)
+		return
+	}
 	e.writeStatus(output, current, now)
 	if !stream.isPositioned && current.isLive(now, e.service.limits) {
 		leadingTrack := max(e.track, media.TrackAudio)
@@ -121,10 +132,12 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	// While a cold channel receives its backlog, the newest entry says nothing about what is too old.
 	if !stream.isPositioned || len(current.window) == 0 || !current.isWarm && stream.request.MaxBacklog > 0 {
 		e.channel.requireVideo(current, e.track, noIndex, now)
-		output.Wait(&e.channel.signal, httpserver.Topic(e.track))
+		e.waitForPush(output, e.track)
 		return
 	}
 	e.writeEntries(output, current, now)
+	e.writeAudioChunks(output, current, now)
+	polledSerial := current.serial
 	if e.track != media.TrackIndex {
 		if stream.substitute != e.track {
 			e.channel.requireVideo(current, stream.substitute, noIndex, now)
@@ -143,7 +156,29 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		endPush(output, e.channel.explainEndOfShow())
 		return
 	}
-	output.Wait(&e.channel.signal, httpserver.Topic(e.track))
+	if stream.request.AllowsChunks {
+		e.channel.requireChunks(current, (stream.request.Tracks & (1 << media.TrackAudio)).With(e.track).With(stream.substitute), now)
+		if e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry {
+			stream.settledSerial = polledSerial
+		}
+	}
+	e.finishPoll(output, current, now)
+}
+
+// finishPoll writes the video chunks, and waits unless the batch is full.
+func (e *exchange) finishPoll(output *httpserver.Output, current *view, now time.Time) {
+	awaited := e.writeVideoChunks(output, current, now)
+	if output.Size() < maxPushBatchBytes || !e.push.request.AllowsChunks || len(e.channel.chunks[e.track].findUnsent(&e.push.video.cursor)) == 0 {
+		e.waitForPush(output, awaited)
+	}
+}
+
+func (e *exchange) waitForPush(output *httpserver.Output, track media.Track) {
+	if e.push.request.AllowsChunks {
+		output.Wait(&e.channel.waker.signal, httpserver.Topic(track))
+	} else {
+		output.Wait(&e.channel.signal, httpserver.Topic(track))
+	}
 }
 
 // hasMissedEnd reports whether the show is over, and the node has nothing left that it may send.
@@ -240,6 +275,9 @@ func (e *exchange) writeEntries(output *httpserver.Output, current *view, now ti
 		if hasAudio && slot.loadPart(media.TrackAudio) != nil && slot.formats[media.TrackAudio] != nil {
 			e.writeAudio(output, current, slot, now)
 		}
+		if hasAudio && stream.request.AllowsChunks {
+			stream.audio.cursor.passIndex(slot.entry, media.TrackAudio)
+		}
 		stream.nextEntry, stream.hasSentLastEntry = slot.entry.Index+1, slot.entry.EndOfShow
 	}
 }
@@ -247,31 +285,30 @@ func (e *exchange) writeEntries(output *httpserver.Output, current *view, now ti
 // writeAudio writes the audio of slot, or a gap if it is too old to play or is silence that the request does not allow.
 func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *slot, now time.Time) {
 	newest, index := current.newest().entry, slot.entry.Index
+	sent := &e.push.audio
+	covered := e.measureCoverage(sent, slot, media.TrackAudio)
 	isBacklogged, cause := e.measureBacklog(slot, now) > maxAudioBacklog, push.CauseExpired
 	if isBacklogged {
 		e.push.shedBefore, cause = newest.Index+1, push.CauseSlowReader
 	}
 	maxLag := maxAudioLag
-	if limit := e.push.request.MaxBacklog; limit > 0 && e.push.audioInit == nil {
+	if limit := e.push.request.MaxBacklog; limit > 0 && sent.init == nil {
 		maxLag = min(maxLag, limit)
 	}
-	if (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxLag {
+	isTooOld := (isBacklogged || e.push.request.Resume) && newest.CaptureTime.Sub(slot.entry.CaptureTime) > maxLag
+	if covered == coveragePartial && !isTooOld {
+		covered = e.completeFromChunks(output, current, sent, slot, media.TrackAudio, now)
+	}
+	if covered == coverageFull {
+		sent.writePart(output, slot, media.TrackAudio, covered)
+	} else if isTooOld {
 		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: cause})
 	} else if trackEntry, _ := slot.entry.FindTrack(media.TrackAudio); !trackEntry.Present && !e.push.request.AllowsSilence {
 		// The host's audio may still be saved under this index.
 		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseHost})
 	} else {
-		writePart(output, slot.loadPart(media.TrackAudio), slot.formats[media.TrackAudio], &e.push.audioInit)
+		sent.writePart(output, slot, media.TrackAudio, covered)
 	}
-}
-
-func writePart(output *httpserver.Output, part *part, format *format, sentInit **initSection) {
-	if *sentInit != format.initSection {
-		output.Write(format.pushMessage)
-		*sentInit = format.initSection
-	}
-	output.Write(part.pushHeader)
-	output.Write(part.data)
 }
 
 // writeVideo writes a part or a gap for each sent entry, until a part must be
@@ -294,19 +331,38 @@ func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time
 		if stream.substitute != e.track {
 			current = e.applySubstitute(output, current, position, now)
 		}
-		part, cause := e.selectVideo(current, slot, now)
-		switch {
-		case cause != 0:
-			e.omitVideo(output, stream.nextVideo+1, cause)
-		case part == nil:
+		if isSettled := e.writeVideoIndex(output, current, slot, now); !isSettled {
 			return false
-		default:
-			writePart(output, part, slot.formats[e.track], &stream.videoInit)
-			stream.nextVideo, stream.gapCause = stream.nextVideo+1, 0
-			e.setStarved(false)
+		}
+		if stream.request.AllowsChunks {
+			stream.video.cursor.passIndex(slot.entry, e.track)
 		}
 	}
 	return false
+}
+
+// writeVideoIndex writes the part or the gap of slot, and reports false if the part must be awaited.
+func (e *exchange) writeVideoIndex(output *httpserver.Output, current *view, slot *slot, now time.Time) bool {
+	stream := e.push
+	covered := e.measureCoverage(&stream.video, slot, e.track)
+	if covered != coverageFull {
+		part, cause := e.selectVideo(current, slot, covered, now)
+		if covered == coveragePartial && cause == 0 {
+			covered = e.completeFromChunks(output, current, &stream.video, slot, e.track, now)
+		}
+		if cause != 0 {
+			e.omitVideo(output, stream.nextVideo+1, cause)
+			return true
+		}
+		if part == nil && covered != coverageFull {
+			return false
+		}
+		stream.gapCause = 0
+		e.setStarved(false)
+	}
+	stream.video.writePart(output, slot, e.track, covered)
+	stream.nextVideo++
+	return true
 }
 
 func (e *exchange) omitVideo(output *httpserver.Output, end uint64, cause push.Cause) {
@@ -318,7 +374,7 @@ func (e *exchange) omitVideo(output *httpserver.Output, end uint64, cause push.C
 
 // selectVideo returns the part to send for slot, or the cause for omitting it,
 // or neither if the part may still arrive.
-func (e *exchange) selectVideo(current *view, slot *slot, now time.Time) (*part, push.Cause) {
+func (e *exchange) selectVideo(current *view, slot *slot, covered coverage, now time.Time) (*part, push.Cause) {
 	if e.track == media.TrackSlate {
 		return slot.loadPart(e.track), 0
 	}
@@ -327,7 +383,7 @@ func (e *exchange) selectVideo(current *view, slot *slot, now time.Time) (*part,
 	switch {
 	case !trackEntry.Present || slot.formats[e.track] == nil:
 		return nil, push.CauseHost
-	case e.push.gapCause != 0 && !trackEntry.Keyframe:
+	case e.push.gapCause != 0 && (!trackEntry.Keyframe || covered != coverageNone):
 		return nil, e.push.gapCause
 	case part == nil && (!current.reachable.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
 		return nil, push.CauseUpstream

@@ -228,7 +228,7 @@ func (s *Service) Drain(ctx context.Context) {
 	}
 	s.isStopping.Store(true)
 	for _, channel := range s.listChannels() {
-		channel.signal.Broadcast(httpserver.AllTopics)
+		channel.wakeAll()
 	}
 	waitUntil(ctx, heartbeatInterval, func() bool { return s.pushResponses.Load() == 0 })
 }

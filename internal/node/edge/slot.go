@@ -36,6 +36,8 @@ type slotTrack struct {
 	outcome  atomic.Uint32
 	slate    atomic.Pointer[part]
 	playlist atomic.Pointer[playlistVersion]
+	// emptyPartMessage is for the viewers that have the part's frames from chunks.
+	emptyPartMessage atomic.Pointer[[]byte]
 }
 
 // The content of a URL with fallback=slate.
@@ -48,7 +50,12 @@ const (
 )
 
 // part is an fMP4 fragment and the start of its push message.
-type part struct{ pushHeader, data []byte }
+type part struct {
+	pushHeader, data []byte
+	// samples and remainder are set once a viewer has only some of the frames from chunks.
+	samples   atomic.Pointer[[]media.Frame]
+	remainder atomic.Pointer[chunk]
+}
 
 func newPart(track media.Track, index uint64, data []byte) *part {
 	return &part{pushHeader: push.Part{Track: track, Index: index, Data: data}.AppendHeader(nil), data: data}
@@ -74,6 +81,15 @@ func (s *slot) loadPart(track media.Track) *part {
 		return s.loadSlate(track)
 	}
 	return s.tracks[track].part.Load()
+}
+
+func (s *slot) getEmptyPartMessage(track media.Track) []byte {
+	message := s.tracks[track].emptyPartMessage.Load()
+	if message == nil {
+		message = new(push.Part{Track: track, Index: s.entry.Index}.AppendHeader(nil))
+		s.tracks[track].emptyPartMessage.Store(message)
+	}
+	return *message
 }
 
 // loadSlate returns the slate over the time range of track.
@@ -106,6 +122,8 @@ type initSection struct {
 	description fmp4.Description
 	data        []byte
 	pushMessage []byte
+	// silence is the frame that fills holes in audio.
+	silence []byte
 }
 
 var loadSlateFormat = sync.OnceValue(func() *format {
@@ -125,7 +143,11 @@ func newInitSection(config media.TrackConfig) (*initSection, error) {
 		return nil, fmt.Errorf("initialization section of track %s: %w", config.Track, err)
 	}
 	message := push.Init{Track: config.Track, Version: version, Codec: description.Codec, Data: data}.AppendTo(nil)
-	return &initSection{version: version, description: description, data: data, pushMessage: message}, nil
+	section := &initSection{version: version, description: description, data: data, pushMessage: message}
+	if config.Track == media.TrackAudio {
+		section.silence = filler.SilentFrame(config)
+	}
+	return section, nil
 }
 
 // newFormats describes configs, and reuses the unchanged sections of previous.

@@ -44,13 +44,19 @@ func (e *exchange) planSubstitute(current *view, offered media.TrackSet) {
 func (e *exchange) applySubstitute(output *httpserver.Output, current *view, position int, now time.Time) *view {
 	track, slot := e.push.substitute, current.window[position]
 	isArriving := slot.loadPart(track) != nil || position > 0 && current.window[position-1].loadPart(track) != nil
-	if !slot.startsVideo(track) || !isArriving && current.reachable.Contains(e.track) && slot.startsVideo(e.track) {
+	if !slot.startsVideo(track) || e.measureCoverage(&e.push.video, slot, e.track) != coverageNone ||
+		e.push.video.cursor.hasSentCapture(slot.entry.CaptureTime) || !isArriving && current.reachable.Contains(e.track) && slot.startsVideo(e.track) {
 		return current
 	}
+	e.switchTrack(output, track, slot.entry.Index)
+	return e.channel.requireVideo(current, track, slot.entry.Index, now)
+}
+
+// switchTrack continues the video on track, from index.
+func (e *exchange) switchTrack(output *httpserver.Output, track media.Track, index uint64) {
 	e.setStarved(false)
 	e.channel.usage.pushResponses[e.track].Add(-1)
 	e.channel.usage.pushResponses[track].Add(1)
-	e.track, e.push.videoInit = track, nil
-	output.Write(push.Switch{Track: track, Reason: push.SwitchAvailability, Index: slot.entry.Index}.AppendTo(nil))
-	return e.channel.requireVideo(current, track, slot.entry.Index, now)
+	e.track, e.push.video = track, trackOutput{}
+	output.Write(push.Switch{Track: track, Reason: push.SwitchAvailability, Index: index}.AppendTo(nil))
 }

@@ -16,13 +16,15 @@ const noIndex = math.MaxUint64
 // view is an immutable snapshot of a channel.
 type view struct {
 	window
+	// serial differs from that of every other view of the channel, and is not 0.
+	serial uint64
 	// listed has the last slot of each demanded playlist, or nil.
 	listed [media.TrackCount]*slot
 	// requestedFrom has the index from which each video track is requested from
 	// the feed, or noIndex.
 	requestedFrom [media.TrackCount]uint64
-	// demandedTracks and demandedPlaylists are the feed's demand.
-	demandedTracks, demandedPlaylists media.TrackSet
+	// demandedTracks, demandedPlaylists and streamedTracks are the feed's demand.
+	demandedTracks, demandedPlaylists, streamedTracks media.TrackSet
 	// reachable has the tracks that can reach the site. available is what
 	// viewers are told: it omits those that are about to be capped, and those
 	// that the host is not delivering.
@@ -31,6 +33,7 @@ type view struct {
 	isWarm bool
 	// isClosed is true if an operator ended or deleted the channel.
 	isClosed, isPrivate bool
+	accessVersion       uint64
 	budget              time.Duration
 	status              *status
 	showCheck           showCheck

@@ -64,6 +64,17 @@ func (s *Service) CountViewers() int {
 	return int(s.pushViewers.Load()) + s.viewerSample.Load().hlsViewers
 }
 
+// countStreamingViewers returns the push viewers that accept chunks, on the channels that have them.
+func (s *Service) countStreamingViewers() (count int) {
+	now := s.now()
+	for _, channel := range s.listChannels() {
+		if viewerCount := int(channel.usage.chunkViewers.Load()); viewerCount > 0 && channel.hasFlowingChunks(now) {
+			count += viewerCount
+		}
+	}
+	return count
+}
+
 // countPendingJoins returns the admitted LL-HLS joins that CountViewers does not include yet, less the
 // backlog and the departed viewers that it does. LL-HLS has no signal for leaving, so
 // viewers are taken to be replaced at their recent rate.

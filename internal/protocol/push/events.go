@@ -33,11 +33,15 @@ type PastEvent struct {
 	Data []byte `json:"data"`
 }
 
-// readEntry numbers the entry's events, which are consecutive and precede its NextEventSequence. Earlier releases omit that field.
+// readEntry numbers the entry's events, which are consecutive and precede its NextEventSequence. Earlier releases omit that field and the later ones.
 func readEntry(reader *wire.Reader) Entry {
 	entry := media.ReadIndexEntry(reader)
 	if reader.Len() > 0 {
 		entry.NextEventSequence = reader.ReadUvarint()
+	}
+	entry.IsHandoverDue = reader.Len() > 0 && reader.ReadUint8()&1 != 0
+	if reader.Len() > 0 {
+		entry.Session = reader.ReadUvarint()
 	}
 	if eventCount := uint64(len(entry.Events)); entry.NextEventSequence > eventCount {
 		for position := range eventCount {

@@ -15,6 +15,7 @@ func TestEventSequencesOfAnEntryRoundTrip(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		eventCount := rapid.Uint64Range(0, 300).Draw(t, "event count")
 		entry := &media.IndexEntry{NextEventSequence: rapid.OneOf(rapid.Just(uint64(0)), rapid.Uint64Range(eventCount+1, maxIndex)).Draw(t, "next sequence")}
+		entry.IsHandoverDue, entry.Session = rapid.Bool().Draw(t, "handover"), indexes.Draw(t, "session")
 		for position := range eventCount {
 			entry.Events = append(entry.Events, media.Event{Data: []byte("0")})
 			if entry.NextEventSequence > 0 {
@@ -24,6 +25,8 @@ func TestEventSequencesOfAnEntryRoundTrip(t *testing.T) {
 		message, err := NewReader(bytes.NewReader(Entry{entry}.AppendTo(nil))).ReadMessage()
 		require.NoError(t, err)
 		require.Equal(t, entry.Events, message.(Entry).Events)
+		require.Equal(t, entry.IsHandoverDue, message.(Entry).IsHandoverDue)
+		require.Equal(t, entry.Session, message.(Entry).Session)
 		require.Equal(t, entry.NextEventSequence, message.(Entry).NextEventSequence)
 	})
 }

@@ -196,7 +196,8 @@ func (s Status) AppendTo(buffer []byte) []byte {
 
 // AppendTo implements Message.
 func (e Entry) AppendTo(buffer []byte) []byte {
-	return appendFrame(buffer, TypeEntry, binary.AppendUvarint(e.IndexEntry.AppendTo(make([]byte, 0, 512)), e.NextEventSequence))
+	body := binary.AppendUvarint(e.IndexEntry.AppendTo(make([]byte, 0, 512)), e.NextEventSequence)
+	return appendFrame(buffer, TypeEntry, binary.AppendUvarint(wire.AppendBool(body, e.IsHandoverDue), e.Session))
 }
 
 // AppendTo implements Message.

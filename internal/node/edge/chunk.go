@@ -1,0 +1,157 @@
+package edge
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+// chunkRetention exceeds the time by which a chunk can precede its part.
+const chunkRetention = 1500 * time.Millisecond
+
+// chunk is frames that are packaged once for all viewers, ahead of their part.
+type chunk struct {
+	// The Data of Chunk is the end of message.
+	push.Chunk
+	message       []byte
+	format        *format
+	timescale     uint32
+	accessVersion uint64
+	arrivalTime   time.Time
+	// suffix is the latest result of trimChunk.
+	suffix atomic.Pointer[chunk]
+}
+
+// newChunk packages frames. It sets the fields of header that follow from them, and moves
+// its CaptureTime along with its Start.
+func newChunk(header push.Chunk, frames []media.Frame, timescale uint32) *chunk {
+	first, last := frames[0], frames[len(frames)-1]
+	start := media.TicksToDuration(first.DecodeTime, timescale)
+	header.CaptureTime = header.CaptureTime.Add(start - header.Start)
+	header.Keyframe, header.Start, header.Duration = first.Keyframe, start, media.TicksToDuration(last.DecodeTime+last.Duration, timescale)-start
+	header.Data = fmp4.AppendPart(nil, header.Index, frames)
+	result := &chunk{Chunk: header, message: header.AppendTo(nil), timescale: timescale}
+	result.Data = result.message[len(result.message)-len(header.Data):]
+	return result
+}
+
+func (c *chunk) endFrame() uint64 { return c.FirstFrame + c.FrameCount }
+
+// trimChunk returns the frames of whole from firstFrame on, for a viewer that has the others from a part.
+func trimChunk(whole *chunk, firstFrame uint64) *chunk {
+	if whole.FirstFrame == firstFrame {
+		return whole
+	}
+	if suffix := whole.suffix.Load(); suffix != nil && suffix.FirstFrame == firstFrame {
+		return suffix
+	}
+	frames, err := fmp4.DecodeFragment(whole.Data)
+	if err != nil {
+		return nil
+	}
+	header := whole.Chunk
+	header.FirstFrame, header.FrameCount = firstFrame, whole.endFrame()-firstFrame
+	suffix := newChunk(header, frames[firstFrame-whole.FirstFrame:], whole.timescale)
+	suffix.format, suffix.accessVersion, suffix.arrivalTime = whole.format, whole.accessVersion, whole.arrivalTime
+	whole.suffix.Store(suffix)
+	return suffix
+}
+
+// chunkList has the recent chunks of one track, in the order of their frames. Its
+// channel writes it, and exchanges read it without a lock.
+type chunkList struct{ chunks atomic.Pointer[[]*chunk] }
+
+func (l *chunkList) load() []*chunk {
+	if chunks := l.chunks.Load(); chunks != nil {
+		return *chunks
+	}
+	return nil
+}
+
+// add shares memory with the earlier lists, whose readers do not look beyond their length.
+func (l *chunkList) add(added *chunk) {
+	chunks := append(dropExpiredChunks(l.load(), added.arrivalTime), added)
+	l.chunks.Store(&chunks)
+}
+
+func (l *chunkList) clear() { l.chunks.Store(nil) }
+
+// trim releases the memory of expired chunks.
+func (l *chunkList) trim(now time.Time) {
+	if chunks := l.load(); len(chunks) > 0 {
+		l.chunks.Store(new(slices.Clone(dropExpiredChunks(chunks, now))))
+	}
+}
+
+func dropExpiredChunks(chunks []*chunk, now time.Time) []*chunk {
+	for len(chunks) > 0 && now.Sub(chunks[0].arrivalTime) > chunkRetention {
+		chunks = chunks[1:]
+	}
+	return chunks
+}
+
+// isFlowing reports whether another chunk is likely to arrive soon.
+func (l *chunkList) isFlowing(now time.Time) bool {
+	chunks := l.load()
+	return len(chunks) > 0 && now.Sub(chunks[len(chunks)-1].arrivalTime) < media.MaxPartDuration
+}
+
+// findUnsent returns the chunks that have frames from the position of cursor on.
+func (l *chunkList) findUnsent(cursor *frameCursor) []*chunk {
+	chunks := l.load()
+	position := len(chunks)
+	for position > 0 && cursor.precedesEndOf(chunks[position-1]) {
+		position--
+	}
+	return chunks[position:]
+}
+
+func (c *channel) hasFlowingChunks(now time.Time) bool {
+	for track := range c.chunks {
+		if c.chunks[track].isFlowing(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropSupersededChunks removes the chunks of the tracks that entry lacks. A later
+// entry may list their frames at other positions on the timeline.
+func (c *channel) dropSupersededChunks(entry *media.IndexEntry) {
+	for track := range media.Track(media.TrackCount) {
+		if trackEntry, _ := entry.FindTrack(track); !trackEntry.Present {
+			c.chunks[track].clear()
+		}
+	}
+}
+
+// PutChunk implements feed.Sink. It drops a chunk that the record does not
+// authorize yet, because the part, which is deferred, has the same frames.
+func (c *channel) PutChunk(received *media.Chunk) {
+	frames, err := media.DecodeFrames(make([]media.Frame, 0, 8), received.Payload)
+	if err != nil || len(frames) == 0 || len(frames) != received.FrameCount {
+		c.service.env.Logger.Warn("omitting a malformed chunk", "channel", c.id, "frames", len(frames), "expected_frames", received.FrameCount, "error", err)
+		return
+	}
+	added := newChunk(push.Chunk{
+		Track: received.Track, Index: received.Index, DiscontinuitySequence: received.DiscontinuitySequence,
+		Session: received.Session, FirstFrame: received.FirstFrame, FrameCount: uint64(received.FrameCount),
+		Start: received.Start(), CaptureTime: received.CaptureTime,
+	}, frames, received.Timescale)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	newest := c.next.newest()
+	if newest == nil || !c.service.admission.allowsChunks() || received.Index >= c.endIndex || received.AccessVersion > c.next.accessVersion ||
+		media.GenerationOf(received.Index) != media.GenerationOf(newest.entry.Index) {
+		return
+	}
+	added.format, added.accessVersion, added.arrivalTime = newest.formats[received.Track], received.AccessVersion, c.service.now()
+	if added.format != nil && added.format.version == received.InitVersion {
+		c.chunks[received.Track].add(added)
+		c.wakeForChunk(received.Track, added.arrivalTime)
+	}
+}
