@@ -70,21 +70,22 @@ func TestPlayerLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
 }
 
 func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
-		pageAddress, _ := startNAT(t, strings.TrimPrefix(edgeURL, "https://"))
-		tab.run(chromedp.Navigate("https://" + pageAddress + "/healthz"))
-		evaluate[bool](tab, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
+	edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
+	pageAddress, _ := startNAT(t, strings.TrimPrefix(edgeURL, "https://"))
+	tab.run(chromedp.Navigate("https://" + pageAddress + "/healthz"))
+	evaluate[bool](tab, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
 			document.body.innerHTML = "<video></video><p></p>";
 			const player = new Player(document.querySelector("video"), { edgeUrls: [%q] });
 			player.on("statechange", ({ state }) => { document.querySelector("p").textContent = state; });
 			player.load("show");
 		}) && true`, edgeURL))
-		tab.waitForText("p", "playing")
+	tab.waitForText("p", "playing")
+	for range 2 {
 		dropConnections()
-		time.Sleep(3 * time.Second)
+		assert.Less(t, tab.observe(3*time.Second).findLongestSilence(), 2000.0)
 		assert.Equal(t, "playing", evaluate[string](tab, `document.querySelector("p").textContent`))
-	})
+	}
+	tab.waitForVideo(time.Now(), 30)
 }
 
 func TestDistantPlayerKeepsAudioOverHTTPSWhenItsLinkSlows(t *testing.T) {

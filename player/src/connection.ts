@@ -1,5 +1,7 @@
-// A browser sends every request to an edge over one HTTP/2 connection, also for 20 s after that has died
-// silently. Requests without credentials have a second connection, if the edge has the page's origin. Times are in ms.
+// A browser sends every request to an edge over one HTTP/2 connection, also for 20 s after that has died silently. A push
+// stream can leave it for a WebSocket. Other requests have a second connection, without credentials, if the edge has the
+// page's origin. Times are in ms.
+import { fetchOverWebSocket } from "./websocket.js";
 
 /** How long the current connection has to answer, besides a round trip, before the other is tried. */
 const RESPONSE_TIMEOUT = 300;
@@ -9,11 +11,37 @@ const CHECK_TIMEOUT = 2000;
 /** Selects the connection. Like that, it is shared by all players of the page. */
 let credentials: RequestCredentials = "same-origin";
 
+/** The origins whose current connection has been silent and has answered no request since, and those that refuse WebSockets. */
+const blockedOrigins = new Set<string>();
+const originsWithoutWebSocket = new Set<string>();
+
+/** Records that responses from edgeUrl do not arrive, because the connection is dead or has a long queue. */
+export function markConnectionBlocked(edgeUrl: string): void {
+  if (edgeUrl.startsWith("https:")) blockedOrigins.add(new URL(edgeUrl).origin);
+}
+
+/** Requests the push stream at url, over a WebSocket if the current connection is blocked. fetchResponse is the ordinary request. */
+export async function openPushResponse(
+  url: string,
+  signal: AbortSignal,
+  fetchResponse: () => Promise<Response>,
+): Promise<Response> {
+  const { origin } = new URL(url, globalThis.location?.href);
+  if (!blockedOrigins.has(origin) || originsWithoutWebSocket.has(origin)) return fetchResponse();
+  return fetchOverWebSocket(url, signal).catch(async () => {
+    // A WebSocket hides the status of a refusal. An error status or a network error may have been its cause too.
+    const response = await fetchResponse();
+    originsWithoutWebSocket.add(origin);
+    return response;
+  });
+}
+
 /** Fetches url over the current connection. */
 export async function fetchUncached(url: string, options: RequestInit = {}): Promise<Response> {
   const omitsCredentials = credentials === "omit" && !options.credentials;
   // Without no-store, a request can wait for the cache's lock on an equal URL.
   const response = await fetch(url, { cache: "no-store", credentials, ...options });
+  if (blockedOrigins.size > 0) blockedOrigins.delete(new URL(url, globalThis.location?.href).origin);
   if (!omitsCredentials || (response.status !== 401 && response.status !== 403)) return response;
   credentials = "same-origin"; // A proxy may require them for this URL only.
   return fetchUncached(url, options);

@@ -1,3 +1,4 @@
+import { openPushResponse } from "./connection.js";
 import { readTimescale, readTiming } from "./fmp4.js";
 import {
   CAUSE_KEYFRAME,
@@ -99,10 +100,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   };
 
   const decoder = new PushDecoder(() => meter.begin());
-  const response = await fetchOk(
-    `${stream.channelUrl}push?${formatTlsQuery(stream.channelUrl)}${formatQuery(stream)}&${cmcdQuery}`,
-    controller.signal,
-  );
+  const url = `${stream.channelUrl}push?${formatTlsQuery(stream.channelUrl)}${formatQuery(stream)}&${cmcdQuery}`;
+  const response = await openPushResponse(url, controller.signal, () => fetchOk(url, controller.signal));
   await meter.readBody(response, (bytes) => {
     for (const message of decoder.decode(bytes)) {
       controller.signal.throwIfAborted();

@@ -1,6 +1,6 @@
 // Decides which streams are open at which edges. client/viewer_{route,hedge,stream}.go
 // follow the same rules and explain each timeout. Times are in ms.
-import { fetchUncached } from "./connection.js";
+import { fetchUncached, markConnectionBlocked } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
 import type { Edge } from "./protocol.js";
@@ -159,6 +159,7 @@ export class Router {
     const active = this.streams.filter(({ role }) => role === "active");
     const audio = active.find(({ hasAudio }) => hasAudio);
     const audioSilence = now - (audio?.meter.readTime ?? now);
+    if (audio?.state && audioSilence >= SILENCE_TIMEOUT) markConnectionBlocked(audio.edge.url);
     if (this.#resetBlockedConnection(now, audioSilence)) return;
     if (audio && audioSilence >= (audio.state ? OUTAGE_TIMEOUT : ANSWER_TIMEOUT)) {
       // If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
