@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"flag"
 	"io"
 	"log/slog"
@@ -29,6 +31,7 @@ import (
 var (
 	repairHistory = flag.Duration("repair-history", time.Minute, "time that BenchmarkRepair records before the loss of the disk")
 	repairTimeout = flag.Duration("repair-timeout", 30*time.Second, "time after the loss at which BenchmarkRepair measures an unfinished repair")
+	repairBinary  = flag.String("repair-binary", "", "release that BenchmarkRepair restarts the node with, as in an upgrade")
 )
 
 // BenchmarkRepair restarts a follower on an empty disk while the shows continue. It reports the rate at which the
@@ -49,7 +52,9 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 	}
 	binary, err := buildBinary()
 	require.NoError(b, err)
-	running, err := launcher.Start(b.Context(), launcher.Options{Binary: binary, Topology: layout, StateDirectory: b.TempDir()})
+	nodeBinary := filepath.Join(b.TempDir(), "livedge")
+	require.NoError(b, os.Symlink(binary, nodeBinary))
+	running, err := launcher.Start(b.Context(), launcher.Options{Binary: nodeBinary, Topology: layout, StateDirectory: b.TempDir()})
 	require.NoError(b, err)
 	defer running.Stop()
 	repaired, _ := running.FindNode("dallas-regional-0")
@@ -74,6 +79,7 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 	baselineStart := sumRegionalMetrics(running)
 	time.Sleep(baselineSeconds * time.Second)
 	baselineEnd, lostAt := sumRegionalMetrics(running), time.Now()
+	require.NoError(b, errors.Join(os.Remove(nodeBinary), os.Symlink(cmp.Or(*repairBinary, binary), nodeBinary)))
 	require.NoError(b, running.Restart(b.Context(), repaired.Name, launcher.DiskEmpty))
 	require.NoError(b, running.WaitUntilReady(b.Context(), repaired.Name))
 	repairStart, readyAt := sumRegionalMetrics(running), time.Now()

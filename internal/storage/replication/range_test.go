@@ -175,3 +175,22 @@ func TestRangeSurvivesItsEncoding(t *testing.T) {
 		require.Equal(t, []Message{expected}, decoded)
 	})
 }
+
+func TestRepairEndsWhileItsSlotsExpire(t *testing.T) {
+	for _, names := range [][]string{{"c"}, {"a", "b"}, {"a", "b", "c"}} {
+		s, node := loseDiskOfC(t, 5*time.Minute)
+		cutoff, endIndex := (1000*time.Hour + 4*time.Minute).Milliseconds(), s.getStatus("a").NextIndex-LiveWindow
+		firstIndex, _ := s.findNode("a").machine.FindRange(simulatedStream, cutoff)
+		for len(node.disk[1]) == 0 {
+			s.advance(simulatedTick)
+		}
+		require.False(t, node.isRepaired())
+		for _, name := range names {
+			s.findNode(name).machine.Expire(cutoff)
+		}
+		s.waitForRepair(t, node, 5*time.Second)
+		for slot := range s.confirmed {
+			require.True(t, slot.Index < firstIndex || slot.Index >= endIndex || node.hasSavedCopy(slot), "%v", slot)
+		}
+	}
+}

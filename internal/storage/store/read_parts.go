@@ -2,18 +2,18 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
-// maxReadGap is the largest distance between two parts that share one read. A disk transfers it in less time than a second request takes.
-const maxReadGap = 32 << 10
+const (
+	// maxReadGap is the largest distance between two parts that share one read. A disk transfers it in less time than a second request takes.
+	maxReadGap = 16 << 10
+	// maxExtentBytes bounds the read that a live write can queue behind, unless one part is larger.
+	maxExtentBytes = 512 << 10
+)
 
 // PartRef names the content that a slot had when Locate was called. A later write to the slot does not change it.
 type PartRef struct {
@@ -30,7 +30,7 @@ func (s *Store) Locate(key media.PartKey) (ref PartRef, found bool) {
 }
 
 // PartReader reads many parts in the order of the disk, and those that are close together with one request.
-// Video bypasses the page cache. The zero value is ready for use by one goroutine at a time.
+// Video does not stay in the page cache. The zero value is ready for use by one goroutine at a time.
 type PartReader struct{ extent, payloads []byte }
 
 // Read returns the records of refs in any order, and the keys of those that it cannot verify. Only Store.Read decides
@@ -64,61 +64,45 @@ func (r *PartReader) Read(refs []PartRef) (records []replication.Record, suspect
 	return records, suspects
 }
 
-// readSegment calls visit with the frame of each of refs, which are in one segment and ordered by offset, or with nil.
-func (r *PartReader) readSegment(refs []PartRef, visit func(ref *PartRef, content []byte)) {
-	open := refs[0].source.openDirect
-	if refs[0].key.Track == media.TrackIndex {
-		open = refs[0].source.openCached
-	}
-	file, err := open()
-	if err == nil {
-		defer file.Close()
-	}
+// extent is a range of a segment that holds refs.
+type extent struct {
+	refs         []PartRef
+	offset, size int64
+}
+
+// listExtents joins refs, which are in one segment and ordered by offset.
+func listExtents(refs []PartRef) (extents []extent) {
 	for len(refs) > 0 {
-		start, count := alignDown(int64(refs[0].offset)), 1
-		for count < len(refs) && int64(refs[count].offset)-refs[count-1].getEnd() <= maxReadGap && refs[count].getEnd()-start <= scrubReadBytes {
+		start, count := int64(refs[0].offset), 1
+		for count < len(refs) && int64(refs[count].offset)-refs[count-1].getEnd() <= maxReadGap && refs[count].getEnd()-start <= maxExtentBytes {
 			count++
 		}
-		size := int(alignUp(refs[count-1].getEnd()) - start)
-		if size > cap(r.extent) {
-			r.extent = allocateAligned(2 * size)
+		extents, refs = append(extents, extent{refs[:count], start, refs[count-1].getEnd() - start}), refs[count:]
+	}
+	return extents
+}
+
+// readSegment calls visit with the frame of each of refs, or with nil. The disk gets all requests at once:
+// a goroutine that waits for them in turn keeps its processor from live media. See journal/bulk-repair.md.
+func (r *PartReader) readSegment(refs []PartRef, visit func(ref *PartRef, content []byte)) {
+	// Each method of a nil file returns an error.
+	file, _ := refs[0].source.openReader()
+	extents := listExtents(refs)
+	for _, next := range extents {
+		prefetchRange(file, next.offset, next.size)
+	}
+	for _, next := range extents {
+		r.extent = slices.Grow(r.extent[:0], int(next.size))
+		count, _ := file.ReadAt(r.extent[:next.size], next.offset)
+		if refs[0].key.Track != media.TrackIndex {
+			evictRange(file, next.offset, next.size)
 		}
-		var extent []byte
-		if err == nil {
-			extent = readDirect(file, r.extent[:size], start)
-		}
-		for position := range refs[:count] {
-			if ref, end := &refs[position], refs[position].getEnd()-start; end <= int64(len(extent)) {
-				visit(ref, extent[end-int64(ref.size):end])
+		for position := range next.refs {
+			if ref, end := &next.refs[position], next.refs[position].getEnd()-next.offset; end <= int64(count) {
+				visit(ref, r.extent[end-int64(ref.size):end])
 			} else {
 				visit(ref, nil)
 			}
 		}
-		refs = refs[count:]
 	}
-}
-
-func alignDown(offset int64) int64 { return offset / directAlignment * directAlignment }
-func alignUp(offset int64) int64   { return alignDown(offset + directAlignment - 1) }
-
-func (s *segment) openCached() (*os.File, error) { return os.Open(s.path + segmentSuffix) }
-
-// openDirect opens the segment for readDirect.
-func (s *segment) openDirect() (*os.File, error) {
-	file, err := s.openCached()
-	if err == nil {
-		_ = setDirect(file, true) // Without direct I/O, reads use the page cache.
-	}
-	return file, err
-}
-
-// readDirect returns the prefix of buffer that it can read at offset. Both are aligned to directAlignment.
-func readDirect(file *os.File, buffer []byte, offset int64) []byte {
-	count, err := file.ReadAt(buffer, offset)
-	if errors.Is(err, unix.EINVAL) && setDirect(file, false) == nil {
-		// The device needs a larger alignment, or the file ends inside a block.
-		remainder, _ := file.ReadAt(buffer[count:], offset+int64(count))
-		count += remainder
-	}
-	return buffer[:count]
 }

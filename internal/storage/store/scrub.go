@@ -3,9 +3,13 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -137,7 +141,7 @@ func (l *partLog) getLiveDelay() time.Duration {
 }
 
 func (s *scrubber) verifyParts(source *segment, parts []locatedPart) {
-	start := alignDown(int64(parts[0].offset))
+	start := int64(parts[0].offset) / directAlignment * directAlignment
 	content, isEvicted := s.readUncached(source, start, parts[len(parts)-1].getEnd()), false
 	for _, part := range parts {
 		if end := part.getEnd() - start; end <= int64(len(content)) {
@@ -155,14 +159,21 @@ func (s *scrubber) verifyParts(source *segment, parts []locatedPart) {
 
 // readUncached returns what it can read of source from start, a multiple of directAlignment, to at least end.
 func (s *scrubber) readUncached(source *segment, start, end int64) []byte {
-	file, err := source.openDirect()
+	file, err := os.Open(source.path + segmentSuffix)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	size := int(alignUp(end - start))
+	size := int(end-start+directAlignment-1) / directAlignment * directAlignment
 	if size > cap(s.buffer) {
 		s.buffer = allocateAligned(max(size, scrubReadBytes+2*directAlignment))
 	}
-	return readDirect(file, s.buffer[:size], start)
+	_ = setDirect(file, true) // Without direct I/O, the read uses the page cache.
+	count, err := file.ReadAt(s.buffer[:size], start)
+	if errors.Is(err, unix.EINVAL) && setDirect(file, false) == nil {
+		// The device needs a larger alignment, or the file ends inside a block.
+		remainder, _ := file.ReadAt(s.buffer[count:size], start+int64(count))
+		count += remainder
+	}
+	return s.buffer[:count]
 }
