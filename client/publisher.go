@@ -63,6 +63,8 @@ type PublisherOptions struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Connect replaces Dial and TLS for each address for which it returns a connection.
 	Connect func(address string) net.Conn
+	// IsOnNode is for a publisher inside a regional node. Its frames are saved before viewers get them, whatever the channel's release policy.
+	IsOnNode bool
 	// Now is the clock of HostFrame.CaptureTime. The default is time.Now. It
 	// need not agree with the cluster's clock.
 	Now func() time.Time

@@ -177,7 +177,7 @@ func (p *Publisher) selectOrigin() {
 	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
 	p.backlog.requireKeyframes()
 	p.queueDiscards(p.backlog.discardUndecodable(nil))
-	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version}
+	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version, IsOnNode: p.options.IsOnNode}
 	for track := range p.backlog.tracks {
 		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
 	}

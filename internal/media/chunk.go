@@ -9,6 +9,9 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
+// MaxChunkFrames is the largest FrameCount of a chunk from an origin. Its video chunks have one frame.
+const MaxChunkFrames = 16
+
 // Chunk is a run of consecutive frames of one track that leaves the origin before their part is complete.
 // It only accelerates the part: the entry that later names the frames remains the authority.
 //

@@ -64,16 +64,17 @@ func (i *input) addRange(added *frameRange) {
 }
 
 // settleSlot acknowledges the frames that notice covers. The slot's content may be that of an earlier origin.
-func (c *Cutter) settleSlot(notice media.SaveNotice) {
+func (c *Cutter) settleSlot(session *session, notice media.SaveNotice) {
 	key := slot{notice.Track, notice.Index}
-	for _, saved := range c.session.unsaved[key] {
+	for _, saved := range session.unsaved[key] {
 		if saved.release(); notice.Track != media.TrackIndex {
 			saved.hash = notice.Hash
 		}
-		saved.isSaved, saved.changedAt = true, c.tickedAt
-		c.acknowledgeRange(saved)
+		if saved.isSaved, saved.changedAt = true, c.tickedAt; !session.isRestored {
+			c.acknowledgeRange(saved)
+		}
 	}
-	delete(c.session.unsaved, key)
+	delete(session.unsaved, key)
 }
 
 // release frees what the origin holds for r.
@@ -113,7 +114,7 @@ func (c *Cutter) repeatAcknowledgements(start publish.Start) {
 // discardFrame tells the host that discarded will never be saved. It stays held, so that a duplicate has the same outcome.
 func (c *Cutter) discardFrame(discarded *frame) {
 	discarded.releaseData()
-	if discarded.isDiscarded = true; !c.session.isReplaced {
+	if discarded.isDiscarded = true; !c.session.isReplaced && !discarded.input.session.isRestored {
 		c.options.Acknowledge(publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
 	}
 }

@@ -30,6 +30,8 @@ type Log interface {
 type Options struct {
 	Channel string
 	Log     Log
+	// Streamer may be nil.
+	Streamer Streamer
 	// NextIndex is the index of the first entry to write.
 	NextIndex uint64
 	// Tail is the saved records before NextIndex, oldest first.
@@ -57,8 +59,12 @@ type Cutter struct {
 	options   Options
 	nextIndex uint64
 	// last is the latest entry, or nil if the generation has none.
-	last         *media.IndexEntry
-	segmentStart time.Duration
+	last *media.IndexEntry
+	// lastSaved is the latest entry that is saved, or nil.
+	lastSaved *media.IndexEntry
+	// discontinuityIndex is the index of the latest entry of this origin that starts a discontinuity, or 0.
+	discontinuityIndex uint64
+	segmentStart       time.Duration
 	// segmentHasKeyframe is true if the current segment starts with a keyframe of its top present rendition.
 	segmentHasKeyframe bool
 	// lag is the constant lag of the latest entry's host, which its next session probably has too.
@@ -79,6 +85,8 @@ type Cutter struct {
 	// zero. Viewers may have seen any frame that was captured before it.
 	resumedAt time.Time
 	backlog   backlog
+	// restored has the frames of RestoreFrames, by session.
+	restored map[uint64]*session
 
 	// progressAt is when the host last sent a frame near the end of the
 	// timeline, and progressPosition is how far its frames reached then, with its backlog.
@@ -90,12 +98,15 @@ type Cutter struct {
 	postponedSilenceStart time.Time
 	// tickedAt is the time of the latest Tick, Start or frame.
 	tickedAt time.Time
+	// videoStreamedAt is when the latest video chunk was emitted. chunks is the buffer for Streamer.AppendChunks.
+	videoStreamedAt time.Time
+	chunks          []*media.SourceChunk
 }
 
 // NewCutter returns a Cutter that continues after options.Tail. If it cannot read all of the tail, it
 // also returns an error. The Cutter still works then, and saves the frames of the unread entries again.
 func NewCutter(options Options, now time.Time) (cutter *Cutter, err error) {
-	cutter = &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now, tickedAt: now}
+	cutter = &Cutter{options: options, nextIndex: options.NextIndex, progressAt: now, heardAt: now, tickedAt: now, restored: map[uint64]*session{}}
 	if len(options.Tail) > 0 {
 		err = cutter.recoverTail(options.Tail, now)
 	}
@@ -161,8 +172,9 @@ func (c *Cutter) Tick(now time.Time) {
 	if now.Sub(c.session.expiredAt) >= expiryInterval {
 		c.session.expire(now, c.heardAt)
 		c.rescueLostParts()
+		c.expireRestored(now)
 	}
-	if c.cutIdleTracks(now) {
+	if c.streamAudio(); c.cutIdleTracks(now) {
 		return
 	}
 	isSilent := now.Sub(c.progressAt) >= HoldDelay
@@ -207,11 +219,14 @@ func (c *Cutter) observeTime(now time.Time) {
 // HandleSaved acknowledges the frames of a slot that became saved.
 func (c *Cutter) HandleSaved(notice media.SaveNotice) {
 	if c.session != nil {
-		c.settleSlot(notice)
+		c.settleSlot(c.session, notice)
+	}
+	for _, restored := range c.restored {
+		c.settleSlot(restored, notice)
 	}
 	for notice.Track == media.TrackIndex && len(c.unsaved) > 0 && c.unsaved[0].Index <= notice.Index {
 		entry := c.unsaved[0]
-		c.unsaved = c.unsaved[1:]
+		c.unsaved, c.lastSaved = c.unsaved[1:], entry
 		c.options.OnEntrySaved(entry)
 	}
 }

@@ -23,10 +23,14 @@ const (
 
 // writeEntry appends the entry that next describes, its backlog records, and each of its parts that is complete.
 func (c *Cutter) writeEntry(next cut, now time.Time) {
+	c.streamAudio()
 	session := c.session
 	record := &media.IndexRecord{Entry: media.IndexEntry{Index: c.nextIndex, Start: next.start, Duration: next.end - next.start, Hold: next.isHold, Session: session.id}}
 	entry := &record.Entry
 	entry.CaptureTime = c.findCaptureTime(&next, now).Truncate(time.Microsecond)
+	if next.isDiscontinuous {
+		c.discontinuityIndex = entry.Index
+	}
 	if !next.isHold {
 		session.state, session.discontinuity, c.lag = stateMapped, next.discontinuity, session.findLag()
 		session.cutDuration += entry.Duration
@@ -191,13 +195,14 @@ func (c *Cutter) cutVideo(video *input, next *cut, trackEntry *media.TrackEntry,
 	}
 	trackEntry.Present = !video.checkStarved(now) && c.isDecodable(video.pending[0])
 	trackEntry.Keyframe, trackEntry.IsPushOnly = trackEntry.Present && video.pending[0].Keyframe, trackEntry.Present && video.isPushOnly()
+	isStreamed := trackEntry.Present && c.continuesStream(video, 0)
 	frames := video.takePending(count, trackEntry.Duration(), named)
 	named.Digest = computeDigest(frames)
 	part := video.addVideoPart(c.nextIndex, *trackEntry, *named, count, now)
 	for _, source := range frames {
 		source.part = part
 	}
-	part.frames = frames
+	part.frames, part.isStreamed = frames, isStreamed
 	return part
 }
 

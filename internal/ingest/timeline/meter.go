@@ -21,6 +21,8 @@ type trackMeter struct {
 	// frameInterval is the mean of the last regularCount intervals, which were about equal.
 	frameInterval time.Duration
 	regularCount  int
+	// regularInterval is the latest frameInterval with a regularCount of minRegularCount or more, or 0.
+	regularInterval time.Duration
 	// longestInterval is a decaying maximum of the frame intervals. It is 0 until the second frame.
 	longestInterval time.Duration
 	// isReordered is true once a frame had a composition offset.
@@ -58,6 +60,9 @@ func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 	}
 	m.regularCount = min(m.regularCount+1, 32)
 	m.frameInterval += (interval - m.frameInterval) / time.Duration(m.regularCount)
+	if m.regularCount >= minRegularCount {
+		m.regularInterval = m.frameInterval
+	}
 	m.lastDecodeTime = added.DecodeTime
 	m.addInterval(interval)
 	if sinceKeyframe := added.DecodeTime - m.lastKeyframeAt; added.Track.IsVideo() && added.Keyframe {

@@ -19,6 +19,8 @@ type videoPart struct {
 	offset time.Duration
 	// frames has nil for each frame whose header has not arrived.
 	frames []*frame
+	// isStreamed is true if the frames directly continue the previous part, so that chunks may have them.
+	isStreamed bool
 	// blankFormat is the format of a blank repeat, and nil for any other part.
 	blankFormat *format
 	// isInherited is true if an earlier origin wrote the entry. payload is then kept until the part is saved.

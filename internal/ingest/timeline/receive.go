@@ -132,10 +132,9 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 	held.Data = data
 	c.session.heldBytes += len(data)
 	input.nextData = max(input.nextData, number+1)
-	switch {
-	case held.isLate:
+	if held.isLate {
 		c.queueLateFrame(held)
-	case held.part != nil:
+	} else if c.streamFrames(input); held.part != nil {
 		c.saveIfComplete(held.part)
 	}
 	return nil
@@ -167,6 +166,7 @@ func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 		c.pauseHolds(now)
 	case session.lead+session.offset > c.findHead()-maxLiveLateness:
 		c.recordProgress(now)
+		c.streamFrames(input)
 		c.cutReadyEntries(now)
 	}
 	return nil

@@ -33,7 +33,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		if c.updateShowStart(entry); c.last != nil {
 			c.excludeDowntime(findWriteTime(entry).Sub(findWriteTime(c.last)))
 		}
-		c.last = entry
+		c.last, c.lastSaved = entry, entry
 		state, counts, stateErr := readState(record)
 		if err = cmp.Or(err, stateErr); stateErr != nil {
 			state = &media.OriginState{}

@@ -30,6 +30,8 @@ type session struct {
 	legacyHost *legacyHost
 	// isReplaced suppresses acknowledgements, which would reach the next session's host.
 	isReplaced bool
+	// isRestored marks the state of Cutter.RestoreFrames, which has no host.
+	isRestored bool
 	// finish is the host's Finish, until it sends another live frame.
 	finish *publish.Finish
 	// firstUnacknowledged is that of the latest Start.
@@ -96,6 +98,8 @@ type input struct {
 	nextRecovered uint64
 	// nextInPart is the number after the last frame in a part.
 	nextInPart uint64
+	// nextStreamed is the lowest number that a further chunk can have.
+	nextStreamed uint64
 	// nextData is the number after the newest frame whose data has arrived.
 	nextData uint64
 	// held has the frames that are not yet encoded, by number.

@@ -122,6 +122,8 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	}
 	s.repair = newArchiveRepair(s.archive, replicas)
 	replicas.OnOrigin(s.adoptOrigin)
+	replicas.SetFrameSaver(s.saveFrames)
+	transport.Serve(env.Transport, methodSaveFrames, s.serveSaveFrames)
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
 	transport.Serve(env.Transport, methodListEventEntries, s.serveListEventEntries)
 	transport.Serve(env.Transport, methodListEventEntriesV1, s.serveListEventEntries)
@@ -350,6 +352,6 @@ func (s *Service) authorizeEncoder(ctx context.Context, request source.Request) 
 	}
 	return client.PublisherOptions{
 		URLs: []string{s.env.Self.PublishURL}, Channel: channel, StreamKey: streamKey,
-		TLSConfig: s.newRelayTLSConfig(), Dial: s.env.Transport.DialContext, Connect: connectLocally,
+		TLSConfig: s.newRelayTLSConfig(), Dial: s.env.Transport.DialContext, Connect: connectLocally, IsOnNode: true,
 	}, nil
 }

@@ -68,7 +68,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	s.mayContinueShow = hasEarlierGeneration && len(tail) == 0
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
-		Channel: origin.Channel(), Log: origin, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
+		Channel: origin.Channel(), Log: origin, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)

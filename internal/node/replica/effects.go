@@ -33,27 +33,30 @@ type event struct {
 
 // pendingEffects collects what the machine decides while Service.mutex is held.
 type pendingEffects struct {
-	outbox         *replication.Outbox
-	changedStreams []replication.StreamID
-	events         []event
+	outbox          *replication.Outbox
+	changedStreams  []replication.StreamID
+	events          []event
+	rebuiltMessages []rebuiltMessage
 }
 
 func (s *Service) handleMessages(from string, header, payload []byte) {
-	s.submit(func() {
-		s.senders[from] = true
-		err := replication.Decode(header, payload, func(message replication.Message) {
-			if !s.machine.HasStream(message.Stream) {
-				s.addStream(message.Stream)
-			}
-			if channel := message.Stream.Channel; message.IsPromise() {
-				s.voterRevisions[channel] = max(s.voterRevisions[channel], message.GetRecordRevision())
-			}
-			s.machine.Receive(from, message)
-		})
-		if err != nil {
-			s.metrics.invalidMessages.Inc()
+	s.submit(func() { s.receiveMessages(from, header, payload) })
+}
+
+func (s *Service) receiveMessages(from string, header, payload []byte) {
+	s.senders[from] = true
+	err := replication.Decode(header, payload, func(message replication.Message) {
+		if !s.machine.HasStream(message.Stream) {
+			s.addStream(message.Stream)
 		}
+		if channel := message.Stream.Channel; message.IsPromise() {
+			s.voterRevisions[channel] = max(s.voterRevisions[channel], message.GetRecordRevision())
+		}
+		s.machine.Receive(from, message)
 	})
+	if err != nil {
+		s.metrics.invalidMessages.Inc()
+	}
 }
 
 // readStore reads a slot that the machine holds, and has it repaired if it is damaged.
@@ -113,6 +116,9 @@ func (s *Service) dispatchEvent(e *event) {
 			observer.OnSaved(e.notice)
 		}
 	}
+	if stream, slot := replication.SplitKey(e.notice.PartKey); e.kind == eventPart && slot.IsEntry() {
+		s.renewDemand(stream)
+	}
 }
 
 // qualifyEpoch returns an epoch that also increases from one generation to the next.
@@ -133,7 +139,7 @@ func (e *effects) Send(to string, message replication.Message) {
 	}
 	if message.NeedsPayload() {
 		e.background.enqueue(to, message)
-	} else {
+	} else if !e.streaming.SendReference(to, &message) {
 		e.outbox.Add(to, &message)
 	}
 }
@@ -153,6 +159,7 @@ func (e *effects) OnHeld(stream replication.StreamID, record replication.Record)
 	if record.IsBacklog() {
 		return
 	}
+	e.streaming.OnHeld(stream, &record)
 	e.events = append(e.events, event{
 		kind: eventPart, notice: buildNotice(stream, &record), epoch: qualifyEpoch(stream, record.Epoch), payload: record.Payload,
 	})
@@ -162,6 +169,7 @@ func (e *effects) OnSaved(stream replication.StreamID, record replication.Record
 	if record.IsBacklog() {
 		return
 	}
+	e.streaming.OnSaved(stream, &record)
 	e.events = append(e.events, event{kind: eventSaved, notice: buildNotice(stream, &record)})
 }
 

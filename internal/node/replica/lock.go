@@ -62,6 +62,7 @@ func (s *Service) unlock() {
 	}
 	s.changedStreams = s.changedStreams[:0]
 	s.outbox.Flush()
+	s.streaming.Flush()
 	if len(s.events) > 0 {
 		notify(s.eventsQueued)
 	}

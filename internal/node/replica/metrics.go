@@ -11,15 +11,16 @@ import (
 var (
 	streamsMetric = prometheus.NewDesc("livedge_replica_streams",
 		"Streams in which this node has a replica index, by state: healthy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
-	originsMetric  = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
-	unsavedMetric  = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
-	shedMetric     = prometheus.NewDesc("livedge_replica_shed_renditions", "Top renditions that this node's hosts withhold because it lacks CPU time.", nil, nil)
-	transferMetric = prometheus.NewDesc("livedge_replica_transfer_rate", "Parts a second that this node permits for backlog.", nil, nil)
-	repairMetric   = prometheus.NewDesc("livedge_replica_repair_rate", "Bytes a second that this node permits for repair, with 8 KiB added for each part.", nil, nil)
-	usedMetric     = prometheus.NewDesc("livedge_store_used_bytes", "Size of the part log.", nil, nil)
-	capacityMetric = prometheus.NewDesc("livedge_store_capacity_bytes", "Size to which the part log may grow.", nil, nil)
-	fullMetric     = prometheus.NewDesc("livedge_store_full", "1 while the part log refuses video for lack of space.", nil, nil)
-	lagMetric      = prometheus.NewDesc("livedge_store_lag_seconds", "Age of the oldest write that is not flushed.", []string{"log"}, nil)
+	originsMetric   = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
+	unsavedMetric   = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
+	shedMetric      = prometheus.NewDesc("livedge_replica_shed_renditions", "Top renditions that this node's hosts withhold because it lacks CPU time.", nil, nil)
+	transferMetric  = prometheus.NewDesc("livedge_replica_transfer_rate", "Parts a second that this node permits for backlog.", nil, nil)
+	repairMetric    = prometheus.NewDesc("livedge_replica_repair_rate", "Bytes a second that this node permits for repair, with 8 KiB added for each part.", nil, nil)
+	streamingMetric = prometheus.NewDesc("livedge_replica_streaming_share", "Share of the channels whose chunks this node has the CPU time and the disk for.", nil, nil)
+	usedMetric      = prometheus.NewDesc("livedge_store_used_bytes", "Size of the part log.", nil, nil)
+	capacityMetric  = prometheus.NewDesc("livedge_store_capacity_bytes", "Size to which the part log may grow.", nil, nil)
+	fullMetric      = prometheus.NewDesc("livedge_store_full", "1 while the part log refuses video for lack of space.", nil, nil)
+	lagMetric       = prometheus.NewDesc("livedge_store_lag_seconds", "Age of the oldest write that is not flushed.", []string{"log"}, nil)
 )
 
 // metrics is the service's prometheus.Collector.
@@ -29,6 +30,8 @@ type metrics struct {
 
 	flushSeconds                       *prometheus.HistogramVec
 	entrySaveSeconds, mediaSaveSeconds prometheus.Observer
+	chunkAgeSeconds                    prometheus.Observer
+	rebuiltParts                       prometheus.Counter
 	originChanges, generations         prometheus.Counter
 	replacements, backgroundBytes      prometheus.Counter
 	refusedParts, refusedWrites        prometheus.Counter
@@ -51,6 +54,11 @@ func newMetrics(service *Service) *metrics {
 	m.flushSeconds = addHistogram("livedge_store_flush_seconds", "Duration of one group commit.", 0.0005)
 	saveSeconds := addHistogram("livedge_replica_save_seconds", "Time from the creation of a part's entry until the origin acknowledges the part.", 0.005)
 	m.entrySaveSeconds, m.mediaSaveSeconds = saveSeconds.WithLabelValues("index"), saveSeconds.WithLabelValues("media")
+	chunkAge := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "livedge_replica_chunk_age_seconds", Help: "Time from the capture of a video chunk until this node passes it to its relays.", Buckets: prometheus.ExponentialBuckets(0.02, 1.25, 20),
+	})
+	m.chunkAgeSeconds, m.collectors = chunkAge, append(m.collectors, chunkAge)
+	m.rebuiltParts = addCounter("livedge_replica_rebuilt_parts_total", "Parts that this follower rebuilt from chunks.")
 	m.originChanges = addCounter("livedge_replica_origin_starts_total", "Times that this node became a channel's origin.")
 	m.generations = addCounter("livedge_replica_generations_total", "New generations that this node started.")
 	m.replacements = addCounter("livedge_replica_replacements_total", "Replica replacements that this node proposed.")
@@ -66,6 +74,12 @@ func (m *metrics) observeFlush(log string, duration time.Duration) {
 	m.flushSeconds.WithLabelValues(log).Observe(duration.Seconds())
 }
 
+func (m *metrics) observeChunk(chunk *media.Chunk, now time.Time) {
+	if chunk.Track.IsVideo() {
+		m.chunkAgeSeconds.Observe(now.Sub(chunk.CaptureTime).Seconds())
+	}
+}
+
 func (m *metrics) observeSave(track media.Track, duration time.Duration) {
 	if track == media.TrackIndex {
 		m.entrySaveSeconds.Observe(duration.Seconds())
@@ -79,7 +93,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, collector := range m.collectors {
 		collector.Describe(descriptions)
 	}
-	for _, description := range []*prometheus.Desc{streamsMetric, originsMetric, unsavedMetric, shedMetric, transferMetric, repairMetric, usedMetric, capacityMetric, fullMetric, lagMetric} {
+	for _, description := range []*prometheus.Desc{streamsMetric, originsMetric, unsavedMetric, shedMetric, transferMetric, repairMetric, streamingMetric, usedMetric, capacityMetric, fullMetric, lagMetric} {
 		descriptions <- description
 	}
 }
@@ -92,6 +106,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	m.service.lock()
 	counts, originCount := m.service.countStreams(), len(m.service.origins)
 	shedRenditions, transferRate, repairRate := m.service.machine.MeasureShedRenditions(), m.service.machine.GetTransferRate(), m.service.machine.GetRepairRate()
+	streamingShare := m.service.machine.GetStreamingShare()
 	m.service.unlock()
 	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
@@ -104,6 +119,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	addGauge(shedMetric, shedRenditions)
 	addGauge(transferMetric, transferRate)
 	addGauge(repairMetric, repairRate)
+	addGauge(streamingMetric, streamingShare)
 	addGauge(unsavedMetric, float64(counts.pendingSlots))
 
 	health, isFull := m.service.store.GetHealth(), 0.0

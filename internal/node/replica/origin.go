@@ -17,6 +17,8 @@ type Origin struct {
 	epoch   uint64
 	done    chan struct{}
 	onSaved atomic.Pointer[func(media.SaveNotice)]
+	// streamedTracks is a media.TrackSet, which changes with an entry.
+	streamedTracks atomic.Uint32
 
 	// Service.mutex guards the fields below.
 	isClosed bool
@@ -46,6 +48,7 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 		if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
 			origin.renditions = stage.ListRenditions(&top.Entry)
 		}
+		origin.streamedTracks.Store(uint32(s.streaming.ListStreamedTracks(stream)))
 		s.origins[stream.Channel] = origin
 		s.metrics.originChanges.Inc()
 		s.env.Logger.Info("became the origin", "channel", stream.Channel, "epoch", status.Epoch, "next_index", status.NextIndex)
@@ -140,6 +143,7 @@ func (o *Origin) Append(part media.Part) {
 	o.submit(func(s *Service) {
 		if entry != nil {
 			o.renditions = stage.ListRenditions(entry)
+			o.streamedTracks.Store(uint32(s.streaming.ListStreamedTracks(o.stream)))
 		}
 		record.Rank = replication.RankTrack(slot.Track, o.renditions)
 		if !s.machine.Append(o.stream, o.epoch, record) {

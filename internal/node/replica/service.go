@@ -24,6 +24,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/storage/store"
+	"github.com/sobel-market/livedge/internal/storage/streaming"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/internal/system/threads"
 )
@@ -47,6 +48,8 @@ type Registry interface {
 // Observer receives the live parts of every channel that this node replicates.
 // Calls come from one goroutine and must not block.
 type Observer interface {
+	// GetChunkDemand returns the tracks of channel that the observer needs as chunks. It is called after each entry.
+	GetChunkDemand(channel string) media.TrackSet
 	// OnChunk reports a chunk that may not be saved. On the origin, it precedes the OnPart
 	// of its frames. A follower may miss chunks, or report them twice or out of order.
 	OnChunk(chunk *media.Chunk)
@@ -61,14 +64,17 @@ type Observer interface {
 
 // Service is the replica on a regional node.
 type Service struct {
-	env       *service.Environment
-	registry  Registry
-	store     *store.Store
-	metrics   *metrics
-	startedAt time.Time
-	onOrigin  func(*Origin)
-	observers []Observer
-	visitor   entryVisitor
+	env        *service.Environment
+	registry   Registry
+	store      *store.Store
+	metrics    *metrics
+	startedAt  time.Time
+	onOrigin   func(*Origin)
+	observers  []Observer
+	visitor    entryVisitor
+	saveFrames FrameSaver
+	// demandedChannels has the channels whose chunks an observer needs. Only dispatchEvents uses it.
+	demandedChannels map[string]bool
 	// getLag returns the event-loop lag of any node, also of this one.
 	getLag func(name string) time.Duration
 	// getPeer and getDiskHealth return the state of a link and of the store.
@@ -84,8 +90,9 @@ type Service struct {
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
 	baselineChannels atomic.Pointer[map[string]bool]
 
-	mutex   sync.Mutex // guards the fields below; use lock and unlock
-	machine *replication.Machine
+	mutex     sync.Mutex // guards the fields below; use lock and unlock
+	machine   *replication.Machine
+	streaming *streaming.Machine
 	// isChannelRepaired is the argument of SetRepairCheck.
 	isChannelRepaired func(channel string) bool
 	// channels has the last applied record of each channel.
@@ -121,7 +128,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
-		pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
+		demandedChannels: map[string]bool{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
 	s.readCPUTime = threads.ReadCPUTime
@@ -137,6 +144,10 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	}, s.machine.Restore)
 	if err != nil {
 		return nil, fmt.Errorf("open the part log: %w", err)
+	}
+	s.streaming = streaming.NewMachine(s.machine, (*streamingEffects)(s))
+	if err := s.store.ReplayChunks(s.streaming.Restore); err != nil {
+		return nil, fmt.Errorf("read the chunk log: %w", err)
 	}
 	s.getPeer, s.getDiskHealth = env.Transport.Peer, s.store.GetHealth
 	s.machine.FinishRestore(func(key media.PartKey) []byte {
@@ -159,6 +170,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	s.serveSilenceChecks()
 	s.serveRetentionChecks()
 	env.Transport.Handle(replication.LinkKind, s.handleMessages)
+	env.Transport.Handle(streaming.LinkKind, s.handleStreamingMessage)
 	return s, nil
 }
 
@@ -194,7 +206,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) {
 			periodic.Run(ctx, maintenanceInterval, func() { s.releaseUnlistedStreams(ctx) })
 		},
-		s.dispatchEvents, s.serveActions, s.background.run, s.ranges.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore,
+		s.dispatchEvents, s.serveActions, s.background.run, s.ranges.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore, s.saveOverdueFrames,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -219,6 +231,7 @@ func (s *Service) tick() {
 		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0))),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
+	s.streaming.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
 	s.ranges.limiter.SetLimit(rate.Limit(s.machine.GetRepairRate()))
 	s.videoCutoff.Store(math.Float64bits(float64(s.machine.GetCutoff())))
@@ -227,6 +240,10 @@ func (s *Service) tick() {
 func (s *Service) handleFlush(writes []replication.Write) {
 	s.lock()
 	defer s.unlock()
+	if last := &writes[len(writes)-1]; last.Kind == replication.WriteChunk {
+		s.streaming.OnFlushed(uint64(last.Time))
+		return
+	}
 	for position := range writes {
 		s.machine.OnFlushed(writes[position])
 	}
@@ -242,8 +259,9 @@ func (s *Service) expire(ctx context.Context) {
 	s.cutoff = cutoff
 	s.machine.Expire(cutoff)
 	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
+	firstNeededChunk := s.streaming.FindFirstNeeded()
 	s.unlock()
-	if err := errors.Join(s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
+	if err := errors.Join(s.store.ExpireChunks(firstNeededChunk), s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
 		s.env.Logger.Error("retention failed", "error", err)
 	}
 }

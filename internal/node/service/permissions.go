@@ -42,6 +42,7 @@ var Permissions = transport.Permissions{
 		"ingest.ExchangeShowViews":   raftRoles,
 		"ingest.AppendEvent":         apiRoles,
 		"ingest.RequestHandover":     regionalRoles,
+		"ingest.SaveFrames":          regionalRoles,
 		"ingest.ArchiveEvents":       regionalRoles,
 		"ingest.ListArchivedEvents":  regionalRoles,
 		"webhook.merge":              regionalRoles,
@@ -53,6 +54,7 @@ var Permissions = transport.Permissions{
 	},
 	Kinds: map[transport.Kind][]cluster.Role{
 		16:  regionalRoles,   // Replication.
+		17:  regionalRoles,   // Chunks between replicas.
 		64:  regionalRoles,   // A relay's requests to a replica.
 		65:  regionalRoles,   // A replica's items.
 		66:  edgeRoles,       // An edge's requests to a relay or another edge.

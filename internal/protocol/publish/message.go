@@ -236,6 +236,8 @@ type Start struct {
 	//
 	// The origin establishes the first three for an earlier host, on each connection.
 	Version int
+	// IsOnNode is true if the publisher runs on a regional node, so that its unsaved frames are lost with that node.
+	IsOnNode bool
 }
 
 // IsResumed reports whether the session has sent frames to an earlier origin.
@@ -246,7 +248,10 @@ func (m Start) appendBody(buffer []byte) ([]byte, messageType) {
 	for _, number := range m.FirstUnacknowledged {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	return binary.AppendUvarint(buffer, uint64(m.Version)), typeStart
+	if buffer = binary.AppendUvarint(buffer, uint64(m.Version)); m.IsOnNode {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return buffer, typeStart
 }
 
 // Config declares a track and applies to its following frames.

@@ -64,6 +64,8 @@ type loadState struct {
 	unsettledUntil time.Duration
 	cpu            cpuMeter
 	shedder
+	// unstreamedShare is the share of the channels whose chunks the node has given up.
+	unstreamedShare float64
 	repairPacer
 	// transferShare is the part of the largest transfer rate that lag permits, and spareRate the rate that the CPU does.
 	transferShare, spareRate float64
@@ -118,6 +120,7 @@ func (m *Machine) updateLoad() {
 		m.restore(m.cpu.utilization, elapsed)
 	}
 	m.updateTransferRate(elapsed)
+	m.updateStreamingShare(elapsed)
 	m.updateRepairRate(elapsed)
 }
 

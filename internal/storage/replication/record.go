@@ -124,6 +124,8 @@ const (
 	// WritePromise stores the stream's promise as Epoch, and the version of its
 	// Config as Term. Its slot is the stream's first entry, and its PreviousTerm has the disk markers as bits.
 	WritePromise WriteKind = 3
+	// WriteChunk stores an encoded media.SourceChunk in the chunk log. Its Time is its sequence, and it has no stream.
+	WriteChunk WriteKind = 4
 )
 
 const (

@@ -84,7 +84,7 @@ func readWriteHeader(reader *wire.Reader) replication.Write {
 }
 
 func getPayloadSize(write *replication.Write) int {
-	if write.Kind == replication.WritePart {
+	if write.Kind == replication.WritePart || write.Kind == replication.WriteChunk {
 		return write.Size
 	}
 	return 0
@@ -114,7 +114,7 @@ func decodeFrame(content []byte, salt uint32) (write replication.Write, size int
 	reader := wire.NewReader(content[framePrefixSize:])
 	write = readWriteHeader(&reader)
 	write.Payload = reader.ReadFixed(uint64(getPayloadSize(&write)))
-	if reader.Err() != nil || write.Kind == replication.WritePart && media.HashPayload(write.Payload) != write.Hash {
+	if reader.Err() != nil || getPayloadSize(&write) > 0 && media.HashPayload(write.Payload) != write.Hash {
 		return write, 0, errChecksum
 	}
 	return write, len(content) - reader.Len(), nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,13 +39,15 @@ type locationBlock struct {
 	lastSegment uint32
 }
 
-// logSettings is what distinguishes the two logs.
+// logSettings is what distinguishes the logs.
 type logSettings struct {
 	name string
 	// queueLimit bounds the payload bytes that wait for a flush.
 	queueLimit int
 	// commitInterval is the least time between the starts of two commits.
 	commitInterval time.Duration
+	// segmentDuration replaces Options.SegmentDuration, unless it is 0.
+	segmentDuration time.Duration
 	// isDirect makes writes bypass the page cache where the file system allows it.
 	isDirect bool
 	// isOrdered makes the log flush every write in order of arrival.
@@ -300,7 +303,7 @@ func (l *partLog) openSegment() error {
 }
 
 func (l *partLog) sealIfDue() error {
-	if l.active == nil || l.active.writtenSize < maxSegmentBytes && time.Since(l.active.createdAt) < l.store.options.SegmentDuration {
+	if l.active == nil || l.active.writtenSize < maxSegmentBytes && time.Since(l.active.createdAt) < cmp.Or(l.segmentDuration, l.store.options.SegmentDuration) {
 		return nil
 	}
 	return l.seal()

@@ -1,6 +1,6 @@
 // Package store keeps a node's records in two append-only logs with checksums
 // and group commit. Entries, which carry the audio, have their own log, flush
-// and reserved space, so they never wait for video.
+// and reserved space, so they never wait for video. A third log has chunks for a few seconds.
 package store
 
 import (
@@ -49,17 +49,17 @@ type Options struct {
 	// SegmentDuration is how long a segment takes writes, and so how far deletion may lag.
 	SegmentDuration time.Duration
 	Logger          *slog.Logger
-	// ObserveFlush receives the duration of each group commit of the "index" or "media" log.
+	// ObserveFlush receives the duration of each group commit of the "index", "media" or "chunks" log.
 	ObserveFlush func(log string, duration time.Duration)
 }
 
 // Store is a node's part log. Its methods are safe for concurrent use.
 type Store struct {
-	options            Options
-	lockFile           *os.File
-	indexLog, mediaLog *partLog
-	guard              *retentionGuard
-	agesSavedAt        time.Time
+	options                      Options
+	lockFile                     *os.File
+	indexLog, mediaLog, chunkLog *partLog
+	guard                        *retentionGuard
+	agesSavedAt                  time.Time
 	// usedBytes includes the queued payloads.
 	usedBytes, capacityBytes atomic.Int64
 	fault                    atomic.Pointer[Fault]
@@ -88,8 +88,9 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	}
 	s := &Store{options: options, lockFile: lockFile}
 	s.fault.Store(&Fault{})
-	s.indexLog, s.mediaLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings)
-	if err = errors.Join(os.RemoveAll(filepath.Join(options.Directory, compactionFileName)), s.indexLog.replay(restore), s.mediaLog.replay(restore), s.measureCapacity()); err == nil {
+	s.indexLog, s.mediaLog, s.chunkLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings), newPartLog(s, chunkSettings)
+	if err = errors.Join(os.RemoveAll(filepath.Join(options.Directory, compactionFileName)), s.indexLog.replay(restore), s.mediaLog.replay(restore),
+		s.chunkLog.replay(func(replication.Write) {}), s.measureCapacity()); err == nil {
 		var newestTime int64
 		for _, stored := range s.indexLog.segments {
 			newestTime = max(newestTime, stored.newestTime)
@@ -115,7 +116,7 @@ func (s *Store) selectLog(track media.Track) *partLog {
 // writes that is on disk. onFlushed must not retain the slice.
 func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, log := range []*partLog{s.indexLog, s.mediaLog} {
+	for _, log := range []*partLog{s.indexLog, s.mediaLog, s.chunkLog} {
 		group.Go(func() error { return errors.Join(log.run(ctx, onFlushed), log.close()) })
 	}
 	err := group.Wait()

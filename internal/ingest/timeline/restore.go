@@ -1,0 +1,96 @@
+package timeline
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+)
+
+// Viewers may have got frames that only replicas' chunk logs still have. Those go into backlog
+// records under a session state of their own, so the host, if it is alive, can resend them as usual.
+
+// FrameState is how far an origin is from saving frames. The values are transmitted.
+type FrameState uint8
+
+const (
+	// FramesMissing means that the origin lacks a frame.
+	FramesMissing FrameState = iota
+	// FramesUnsaved means that it has all frames, and has not saved one of them yet.
+	FramesUnsaved
+	// FramesSettled means that each frame is saved, or is too old for any reader to find it.
+	FramesSettled
+)
+
+// FindFrameState returns the state of frames of a session's track.
+func (c *Cutter) FindFrameState(sessionID uint64, track media.Track, frames media.FrameRange) FrameState {
+	state := FramesSettled
+	for number := frames.First; number < frames.End && state != FramesMissing; number++ {
+		state = min(state, c.findFrameState(sessionID, track, number))
+	}
+	return state
+}
+
+func (c *Cutter) findFrameState(sessionID uint64, track media.Track, number uint64) FrameState {
+	state := c.restored[sessionID].findFrameState(track, number)
+	if c.Session() == sessionID {
+		return max(state, c.session.findFrameState(track, number))
+	}
+	return state
+}
+
+// findFrameState accepts nil for s. A frame that waits for another one of its part counts as missing, because that may never arrive.
+func (s *session) findFrameState(track media.Track, number uint64) FrameState {
+	if s == nil || s.inputs[track] == nil {
+		return FramesMissing
+	}
+	named, held := s.inputs[track].findRange(number), s.inputs[track].held[number]
+	switch {
+	case named != nil && named.isSaved, s.isRestored && held != nil && held.isDiscarded:
+		return FramesSettled
+	case named != nil && named.part == nil, held != nil && held.Data != nil && held.isLate:
+		return FramesUnsaved
+	}
+	return FramesMissing
+}
+
+// RestoreFrames queues the missing frames of run for a backlog record. It does nothing
+// in a generation that no host has reached, or while the backlog is full.
+func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
+	if c.observeTime(now); c.session == nil || c.IsBacklogFull() {
+		return nil
+	}
+	restored := c.restored[run.Session]
+	if restored == nil {
+		restored = newSession(run.Session, now)
+		restored.isRestored, c.restored[run.Session] = true, restored
+	}
+	input, err := restored.getInput(run.Config.Track), error(nil)
+	if input.backlogFormat, err = reuseFormat(run.Config, input.backlogFormat); err != nil {
+		return err
+	}
+	restored.startedAt = now
+	for _, source := range run.Frames {
+		if len(source.Data) == 0 || c.findFrameState(run.Session, input.track, source.Number) != FramesMissing {
+			continue
+		}
+		added := &frame{input: input, format: input.backlogFormat, arrivedAt: now, Frame: publish.Frame{
+			Track: input.track, Number: source.Number, Discontinuity: source.Discontinuity, Keyframe: source.Keyframe,
+			DecodeTime: source.DecodeTime, CompositionOffset: source.CompositionOffset, Size: len(source.Data),
+			CaptureOffset: source.CaptureTime.Sub(media.GetSessionStart(run.Session)) - source.DecodeTime,
+			// The Cutter recycles the data of its frames.
+			Data: bytes.Clone(source.Data),
+		}}
+		input.held[added.Number] = added
+		restored.heldBytes += added.Size
+		c.markLate(added)
+	}
+	return nil
+}
+
+// expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer.
+func (c *Cutter) expireRestored(now time.Time) {
+	maps.DeleteFunc(c.restored, func(_ uint64, restored *session) bool { return now.Sub(restored.startedAt) > resendWindow })
+}

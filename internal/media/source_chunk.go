@@ -1,0 +1,69 @@
+package media
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+)
+
+// SourceChunk is a chunk as replicas exchange and store it: with all that a backlog record needs of its frames.
+type SourceChunk struct {
+	Chunk
+	Config TrackConfig
+	// Discontinuity is as in SourceFrame.
+	Discontinuity uint32
+	// Times has one element for each frame.
+	Times []SourceTimes
+}
+
+// SourceTimes are the times that the publisher gave a frame, in whole microseconds. See GetSessionStart.
+type SourceTimes struct{ DecodeTime, CompositionOffset, CaptureOffset time.Duration }
+
+// Encode returns the encoding of c, which ends with its payload.
+func (c *SourceChunk) Encode() []byte {
+	buffer := c.AppendHeader(make([]byte, 0, 112+len(c.Channel)+len(c.Config.Data)+12*len(c.Times)+len(c.Payload)))
+	buffer = binary.AppendUvarint(append(c.Config.AppendTo(buffer), byte(c.Config.Codec)), uint64(c.Discontinuity))
+	for _, times := range c.Times {
+		for _, value := range [...]time.Duration{times.DecodeTime, times.CompositionOffset, times.CaptureOffset} {
+			buffer = binary.AppendVarint(buffer, value.Microseconds())
+		}
+	}
+	return append(buffer, c.Payload...)
+}
+
+// DecodeSourceChunk is the inverse of SourceChunk.Encode. The result aliases encoded.
+func DecodeSourceChunk(encoded []byte) (*SourceChunk, error) {
+	reader := wire.NewReader(encoded)
+	chunk := &SourceChunk{Chunk: *ReadChunkHeader(&reader), Config: ReadTrackConfig(&reader)}
+	if chunk.FrameCount > MaxChunkFrames {
+		reader.Fail(fmt.Errorf("frame count %d must be at most %d", chunk.FrameCount, MaxChunkFrames))
+	}
+	chunk.Config.Codec, chunk.Discontinuity = Codec(reader.ReadUint8()), uint32(reader.ReadUvarint())
+	for len(chunk.Times) < chunk.FrameCount && reader.Err() == nil {
+		chunk.Times = append(chunk.Times, SourceTimes{fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint())})
+	}
+	if chunk.Payload = reader.ReadRemaining(); reader.Err() != nil {
+		return nil, fmt.Errorf("decode a %d-byte chunk: %w", len(encoded), reader.Err())
+	}
+	return chunk, nil
+}
+
+// RestoreRun returns the publisher's frames in c. The result aliases c.Payload.
+func (c *SourceChunk) RestoreRun() (BacklogRun, error) {
+	stored, err := DecodeFrames(nil, c.Payload)
+	if err != nil {
+		return BacklogRun{}, err
+	} else if len(stored) != len(c.Times) {
+		return BacklogRun{}, fmt.Errorf("a chunk of track %s has %d frames, expected %d", c.Track, len(stored), len(c.Times))
+	}
+	run := BacklogRun{Session: c.Session, Config: c.Config, Frames: make([]SourceFrame, len(stored))}
+	for index, times := range c.Times {
+		run.Frames[index] = SourceFrame{
+			Number: c.FirstFrame + uint64(index), Discontinuity: c.Discontinuity, DecodeTime: times.DecodeTime, CompositionOffset: times.CompositionOffset,
+			CaptureTime: GetSessionStart(c.Session).Add(times.DecodeTime + times.CaptureOffset), Keyframe: stored[index].Keyframe, Data: stored[index].Data,
+		}
+	}
+	return run, nil
+}

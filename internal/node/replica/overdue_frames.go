@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/system/periodic"
+)
+
+const (
+	overdueInterval = 500 * time.Millisecond
+	// maxOverdueStreams limits the streams whose overdue chunks are handled at the same time.
+	maxOverdueStreams = 64
+	// maxSettlingEntries is the number of entries after a chunk's Index that can name its frames.
+	maxSettlingEntries = 8
+)
+
+// FrameSaver has the origin of a channel save the frames of chunks, which are of one generation. It returns
+// the chunks whose frames are saved by now, or never can be. It is called again for the others.
+type FrameSaver func(ctx context.Context, chunks []*media.SourceChunk) (settled []*media.SourceChunk)
+
+// SetFrameSaver sets the function that takes the streamed frames that no saved part has. Call it before Run.
+func (s *Service) SetFrameSaver(saver FrameSaver) { s.saveFrames = saver }
+
+// saveOverdueFrames runs until ctx ends. A stream whose origin does not answer delays no other.
+func (s *Service) saveOverdueFrames(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	// Service.mutex guards isRunning.
+	isRunning := map[replication.StreamID]bool{}
+	slots := make(chan struct{}, maxOverdueStreams)
+	periodic.Run(ctx, overdueInterval, func() {
+		s.lock()
+		defer s.unlock()
+		for _, stream := range s.streaming.ListOverdueStreams() {
+			if isRunning[stream] {
+				continue
+			}
+			isRunning[stream] = true
+			workers.Go(func() {
+				slots <- struct{}{}
+				s.saveOverdueChunks(ctx, stream)
+				<-slots
+				s.submit(func() { delete(isRunning, stream) })
+			})
+		}
+	})
+}
+
+func (s *Service) listOverdueChunks(stream replication.StreamID) []*media.SourceChunk {
+	s.lock()
+	defer s.unlock()
+	return s.streaming.ListOverdueChunks(stream)
+}
+
+func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) {
+	s.settleFromLog(stream, s.listOverdueChunks(stream))
+	chunks := s.listOverdueChunks(stream)
+	if len(chunks) == 0 || s.saveFrames == nil || ctx.Err() != nil {
+		return
+	}
+	settled := s.saveFrames(ctx, chunks)
+	s.lock()
+	defer s.unlock()
+	for _, chunk := range settled {
+		s.streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
+	}
+}
+
+// settleFromLog drops those of chunks that this node's saved parts have. It has missed their notices, or has restarted since.
+func (s *Service) settleFromLog(stream replication.StreamID, chunks []*media.SourceChunk) {
+	slices.SortFunc(chunks, func(a, b *media.SourceChunk) int { return cmp.Compare(a.Index, b.Index) })
+	var index uint64
+	for _, chunk := range chunks {
+		for index = max(index, chunk.Index); index < chunk.Index+maxSettlingEntries; index++ {
+			if record, err := media.DecodeIndexRecord(s.readSaved(stream.Key(replication.Slot{Index: index})).Payload); err == nil {
+				s.settleEntry(stream, &record.Entry)
+			}
+		}
+	}
+}
+
+func (s *Service) settleEntry(stream replication.StreamID, entry *media.IndexEntry) {
+	s.lock()
+	defer s.unlock()
+	for _, trackEntry := range entry.Tracks {
+		slot := replication.Slot{Index: entry.Index}
+		if trackEntry.Track.IsVideo() {
+			slot.Track = trackEntry.Track
+		}
+		if s.machine.GetSlotState(stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(stream, slot) {
+			s.streaming.Settle(stream, entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport/link"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+)
+
+// ListStreamedTracks returns the tracks whose chunks a replica's hub needs.
+func (o *Origin) ListStreamedTracks() media.TrackSet { return media.TrackSet(o.streamedTracks.Load()) }
+
+// AppendChunks sets the Epoch of chunks and streams them. It never blocks, and does not retain the slice.
+func (o *Origin) AppendChunks(chunks []*media.SourceChunk) {
+	chunks = append([]*media.SourceChunk(nil), chunks...)
+	for _, chunk := range chunks {
+		chunk.Epoch = o.Epoch()
+	}
+	o.submit(func(s *Service) { s.streaming.AppendChunks(chunks, o.renditions) })
+}
+
+func (s *Service) handleStreamingMessage(from string, header, payload []byte) {
+	s.submit(func() {
+		if err := s.streaming.Receive(from, header, payload); err != nil {
+			s.metrics.invalidMessages.Inc()
+		}
+		// Replication's effects call the streaming machine, so its proposals wait until that has returned.
+		for _, rebuilt := range s.rebuiltMessages {
+			s.receiveMessages(rebuilt.from, rebuilt.header, rebuilt.payload)
+		}
+		clear(s.rebuiltMessages)
+		s.rebuiltMessages = s.rebuiltMessages[:0]
+	})
+}
+
+// renewDemand passes the observers' demand to the streaming machine after an entry of stream. Only dispatchEvents calls it.
+func (s *Service) renewDemand(stream replication.StreamID) {
+	var tracks media.TrackSet
+	for _, observer := range s.observers {
+		tracks |= observer.GetChunkDemand(stream.Channel)
+	}
+	if tracks == 0 && !s.demandedChannels[stream.Channel] {
+		return
+	}
+	if s.demandedChannels[stream.Channel] = true; tracks == 0 {
+		delete(s.demandedChannels, stream.Channel)
+	}
+	s.submit(func() { s.streaming.SetDemand(stream, tracks) })
+}
+
+type rebuiltMessage struct {
+	from            string
+	header, payload []byte
+}
+
+// streamingEffects is a Service as streaming.Effects. Its methods run with Service.mutex held.
+type streamingEffects Service
+
+func (e *streamingEffects) Send(to string, message link.Message) { e.env.Transport.Send(to, message) }
+
+func (e *streamingEffects) Now() time.Time { return e.env.Transport.Now() }
+
+func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
+	return e.store.EnqueueChunk(sequence, encoded)
+}
+
+func (e *streamingEffects) Deliver(from string, header, payload []byte) {
+	e.metrics.rebuiltParts.Inc()
+	e.rebuiltMessages = append(e.rebuiltMessages, rebuiltMessage{from, header, payload})
+}
+
+func (e *streamingEffects) OnChunk(chunk *media.Chunk) {
+	e.metrics.observeChunk(chunk, e.Now())
+	e.events = append(e.events, event{kind: eventChunk, chunk: chunk})
+}
+
+func (e *streamingEffects) OnChunksSaved(notice *media.ChunkNotice) {
+	e.events = append(e.events, event{kind: eventChunksSaved, chunkNotice: notice})
+}

@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport/link"
+)
+
+// Chunks only shorten the delay, so a node gives them up before any rendition.
+const (
+	// The share of channels that a node streams falls above maxStreamingUtilization, and rises below resumeStreamingUtilization.
+	maxStreamingUtilization, resumeStreamingUtilization = 0.8, 0.7
+	// streamingShedTime and streamingRecoveryTime are the times in which that share falls from 1 to 0, and rises from 0 to 1.
+	streamingShedTime, streamingRecoveryTime = time.Second, 10 * time.Second
+)
+
+func (m *Machine) updateStreamingShare(elapsed time.Duration) {
+	utilization := m.cpu.getLiveUtilization()
+	switch {
+	case utilization > maxStreamingUtilization, m.isSaturated(), m.isShedding(), m.node.DiskFull, m.node.DiskBehind, m.node.VideoLag > slowDiskLag:
+		m.unstreamedShare = min(m.unstreamedShare+elapsed.Seconds()/streamingShedTime.Seconds(), 1)
+	case utilization < resumeStreamingUtilization:
+		m.unstreamedShare = max(m.unstreamedShare-elapsed.Seconds()/streamingRecoveryTime.Seconds(), 0)
+	}
+}
+
+// GetStreamingShare returns the share of the channels for which HasStreamingCapacity holds.
+func (m *Machine) GetStreamingShare() float64 { return 1 - m.unstreamedShare }
+
+// HasStreamingCapacity reports whether this node has the CPU time and the disk for the chunks of channel.
+func (m *Machine) HasStreamingCapacity(channel string) bool {
+	return m.unstreamedShare == 0 || float64(getShedKey(channel))/(math.MaxUint16+1) < m.GetStreamingShare()
+}
+
+// ListStreamingPeers appends the other replicas of a stream that answer, and whose links have room for chunks.
+func (m *Machine) ListStreamingPeers(names []string, id StreamID) []string {
+	if s := m.streams[id]; s != nil && s.isVoter() {
+		for _, other := range s.peers {
+			if !other.Silent && !other.Congested && !s.isExcluded(other) {
+				names = append(names, other.name)
+			}
+		}
+	}
+	return names
+}
+
+// AdmitsChunks reports whether this replica would accept a proposal of epoch from the node called from.
+func (m *Machine) AdmitsChunks(id StreamID, from string, epoch uint64) bool {
+	s := m.streams[id]
+	return s != nil && s.isVoter() && !s.ambiguous && epoch >= s.promised && s.config.getOwner(epoch) == from &&
+		slices.ContainsFunc(s.peers, func(other *peer) bool { return other.name == from && !s.isExcluded(other) })
+}
+
+// IsLiveProposal reports whether m proposes a part that viewers wait for, and has its payload.
+func (m *Message) IsLiveProposal() bool {
+	return m.kind == typeAccept && (m.Priority == PriorityEntry || m.Priority == PriorityVideo) && !m.NeedsPayload() && !m.Records[0].IsBacklog()
+}
+
+// NewMediaMessage returns an empty link message with the priority and the deadline of a live proposal that has track, created at now.
+func NewMediaMessage(channel string, track media.Track, rank uint8, now time.Time) link.Message {
+	if !track.IsVideo() {
+		return link.Message{Class: link.Audio, Deadline: now.Add(priorityClasses[PriorityEntry].lifetime)}
+	}
+	return link.Message{Class: link.Video, Deadline: now.Add(priorityClasses[PriorityVideo].lifetime), ShedRank: rank, ShedKey: getShedKey(channel)}
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+)
+
+// The chunk log has streamed frames until their parts are saved. A write's Record.Time is its sequence.
+var chunkSettings = logSettings{
+	name: "chunks", queueLimit: 32 << 20, commitInterval: 2 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true,
+}
+
+// maxChunkLag is the wait of a queued chunk from which others are refused, because their parts would be as fast.
+const maxChunkLag = 200 * time.Millisecond
+
+// EnqueueChunk queues a write of kind replication.WriteChunk without blocking. sequence must rise with
+// each call. It returns false if the disk has no room for the write or is too slow.
+func (s *Store) EnqueueChunk(sequence uint64, encoded []byte) bool {
+	if lag, _ := s.chunkLog.getDelays(); lag > maxChunkLag || !s.hasRoom(media.TrackVideo0) {
+		return false
+	}
+	// The slot keeps the write from being taken for an entry.
+	record := replication.NewRecord(replication.Slot{Track: media.TrackVideo0}, encoded, int64(sequence))
+	return s.chunkLog.enqueue(&replication.Write{Kind: replication.WriteChunk, Record: record}, PriorityLowestRendition)
+}
+
+// ReplayChunks passes each intact write in the chunk log to restore, oldest first. Call it before Run.
+func (s *Store) ReplayChunks(restore func(sequence uint64, encoded []byte) error) error {
+	segments, err := listSegments(s.options.Directory, s.chunkLog.name)
+	if err != nil {
+		return err
+	}
+	for _, stored := range segments {
+		content, err := readFromDisk(stored.path + segmentSuffix)
+		if err != nil {
+			return err
+		}
+		table, _ := scanSegment(content, stored.salt)
+		var restoreErr error
+		err = visitTable(table, stored.number, func(row *frame) {
+			if end := row.offset + row.size; restoreErr == nil {
+				restoreErr = restore(uint64(row.Time), content[end-uint32(row.Size):end:end])
+			}
+		})
+		if err != nil || restoreErr != nil {
+			return fmt.Errorf("%s: %w", stored.path+segmentSuffix, cmp.Or(err, restoreErr))
+		}
+	}
+	return nil
+}
+
+// ExpireChunks deletes the segments of the chunk log whose sequences are all below firstNeeded.
+func (s *Store) ExpireChunks(firstNeeded uint64) error { return s.chunkLog.expire(int64(firstNeeded)) }

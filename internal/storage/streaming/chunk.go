@@ -1,0 +1,168 @@
+package streaming
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+)
+
+// maxHeldChunks limits the chunks of a track whose parts are not saved: 8 s at 60 frames a second.
+const maxHeldChunks = 480
+
+// heldChunk is a chunk until saved parts have all its frames.
+type heldChunk struct {
+	*media.SourceChunk
+	encoded []byte
+	// from is the origin that sent the chunk. It is empty on that origin, and after a restart.
+	from      string
+	arrivedAt time.Duration
+	// sequence is that of the chunk's latest flushed write, or of its first queued one. It is 0 if the chunk is not logged.
+	sequence  uint64
+	writtenAt time.Duration
+	// isRestored is true if an earlier process has logged the chunk.
+	isRestored                 bool
+	isFlushed, isFlushedByPeer bool
+	// savedFrames has a bit for each frame that is in a saved part.
+	savedFrames uint32
+}
+
+type logWrite struct {
+	sequence uint64
+	stream   *stream
+	chunk    *heldChunk
+}
+
+// AppendChunks streams chunks of one stream, whose origin this node is. renditions are those of its latest entry.
+func (m *Machine) AppendChunks(chunks []*media.SourceChunk, renditions media.TrackSet) {
+	s := m.streams[findStreamID(chunks[0].Channel, chunks[0].Epoch)]
+	if s == nil {
+		return
+	}
+	m.peerNames = m.replication.ListStreamingPeers(m.peerNames[:0], s.id)
+	for _, chunk := range chunks {
+		m.appendChunk(s, chunk, replication.RankTrack(chunk.Track, renditions))
+	}
+}
+
+func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, rank uint8) {
+	isNeededHere := s.tracks.Contains(chunk.Track)
+	receivers := make([]*peer, 0, replication.MaxReplicas)
+	for _, other := range s.peers {
+		// This node's hub needs a flush on either follower.
+		if slices.Contains(m.peerNames, other.name) && (other.tracks.Contains(chunk.Track) || isNeededHere && !chunk.IsImmediate) {
+			receivers = append(receivers, other)
+		}
+	}
+	if len(receivers) > 0 {
+		held := &heldChunk{SourceChunk: chunk, encoded: chunk.Encode(), arrivedAt: m.now}
+		chunk.Payload = held.encoded[len(held.encoded)-len(chunk.Payload):]
+		if !chunk.IsImmediate && (!s.hold(held) || !m.writeChunk(s, held)) {
+			return
+		}
+		message := replication.NewMediaMessage(chunk.Channel, chunk.Track, rank, m.effects.Now())
+		message.Kind, message.Header, message.Payload = LinkKind, chunkHeader, held.encoded
+		for _, other := range receivers {
+			m.effects.Send(other.name, message)
+			extendNotice(&other.sent, &chunk.Chunk)
+		}
+	}
+	if isNeededHere && (chunk.IsImmediate || len(receivers) > 0) {
+		m.effects.OnChunk(&chunk.Chunk)
+	}
+}
+
+func (m *Machine) receiveChunk(from string, encoded []byte) error {
+	chunk, err := media.DecodeSourceChunk(encoded)
+	if err != nil {
+		return err
+	}
+	s := m.getOrAddStream(findStreamID(chunk.Channel, chunk.Epoch))
+	held := &heldChunk{SourceChunk: chunk, encoded: encoded, from: from, arrivedAt: m.now, isFlushedByPeer: s.flushedByOrigin.Covers(&chunk.Chunk)}
+	if !s.hold(held) {
+		return nil
+	}
+	// A chunk that is not admitted still completes references, and the replica refuses those itself.
+	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) && (chunk.IsImmediate || m.writeChunk(s, held)) && s.tracks.Contains(chunk.Track) {
+		m.effects.OnChunk(&chunk.Chunk)
+	}
+	m.retryParked(s, chunk.Track)
+	return nil
+}
+
+// hold reports whether s has room for chunk.
+func (s *stream) hold(chunk *heldChunk) bool {
+	if len(s.held[chunk.Track]) >= maxHeldChunks {
+		return false
+	}
+	s.held[chunk.Track] = append(s.held[chunk.Track], chunk)
+	return true
+}
+
+func (m *Machine) writeChunk(s *stream, chunk *heldChunk) bool {
+	if !m.effects.Write(m.nextSequence, chunk.encoded) {
+		return false
+	}
+	if chunk.writtenAt = m.now; chunk.sequence == 0 {
+		chunk.sequence = m.nextSequence
+	}
+	m.unflushed = append(m.unflushed, logWrite{m.nextSequence, s, chunk})
+	m.nextSequence++
+	return true
+}
+
+// OnFlushed reports that the writes up to sequence are on disk.
+func (m *Machine) OnFlushed(sequence uint64) {
+	var flushed, saved noticeList
+	count := 0
+	for ; count < len(m.unflushed) && m.unflushed[count].sequence <= sequence; count++ {
+		write := m.unflushed[count]
+		chunk := write.chunk
+		if chunk.sequence = write.sequence; chunk.isFlushed {
+			continue // sweepChunks has written it again.
+		}
+		if chunk.isFlushed = true; chunk.from != "" {
+			flushed.add(chunk.from, chunk)
+		}
+		for _, other := range write.stream.peers {
+			if chunk.from == "" && other.tracks.Contains(chunk.Track) {
+				flushed.add(other.name, chunk)
+			}
+		}
+		saved.addIfSaved(write.stream, chunk)
+	}
+	m.unflushed = slices.Delete(m.unflushed, 0, count)
+	for _, listed := range flushed {
+		m.addControl(listed.to, typeFlushed, listed.AppendTo)
+	}
+	m.announce(saved)
+}
+
+// receiveFlushed takes a notice from a follower on the origin, or from the origin on a follower.
+func (m *Machine) receiveFlushed(notice *media.ChunkNotice) {
+	s := m.streams[findStreamID(notice.Channel, notice.Epoch)]
+	if s == nil {
+		return
+	}
+	var saved noticeList
+	for track, frames := range notice.Frames {
+		if frames.First == frames.End {
+			continue
+		}
+		extendRange(&s.flushedByOrigin, notice.Epoch, notice.Session, media.Track(track), frames)
+		for _, chunk := range s.held[track] {
+			if !chunk.isFlushedByPeer && notice.Covers(&chunk.Chunk) {
+				chunk.isFlushedByPeer = true
+				saved.addIfSaved(s, chunk)
+			}
+		}
+	}
+	m.announce(saved)
+}
+
+func (m *Machine) announce(saved noticeList) {
+	for _, listed := range saved {
+		m.effects.OnChunksSaved(&listed.ChunkNotice)
+	}
+}
