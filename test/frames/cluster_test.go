@@ -44,6 +44,17 @@ type cluster struct {
 	uplink          uplink
 	// savedEvents has the time of each bid whose entry an origin has reported as saved.
 	savedEvents map[string]time.Time
+	// neverSheds keeps the origins from drawing shortages of CPU time.
+	neverSheds bool
+
+	streamingOptions
+	viewers []*viewer
+	emitted []emittedChunk
+	// flushedChunks has the nodes that have flushed each chunk.
+	flushedChunks map[chunkKey]map[string]bool
+	// restoredCount counts the overdue chunks that an origin was given, and lateProposalCount
+	// the live proposals that were sent with their frames after the first three seconds.
+	restoredCount, lateProposalCount int
 }
 
 type action struct {
@@ -51,10 +62,11 @@ type action struct {
 	run func()
 }
 
-func newCluster(t *testing.T, random *rand.Rand) *cluster {
+func newCluster(t *testing.T, random *rand.Rand, options streamingOptions) *cluster {
 	c := &cluster{t: t, random: random, startTime: time.Now(), savedEvents: map[string]time.Time{}, reconnectWindow: 30 * time.Second}
+	c.streamingOptions, c.flushedChunks = options, map[chunkKey]map[string]bool{}
 	for _, name := range nodeNames {
-		c.nodes = append(c.nodes, &node{cluster: c, name: name, records: map[media.PartKey]replication.Record{}, connections: map[*connection]bool{}})
+		c.nodes = append(c.nodes, &node{cluster: c, name: name, records: map[media.PartKey]replication.Record{}, connections: map[*connection]bool{}, chunkLog: map[uint64][]byte{}})
 	}
 	for _, n := range c.nodes {
 		n.start(true)
@@ -172,7 +184,10 @@ type node struct {
 	// The node reaches no peer from cutFrom until cutUntil.
 	cutFrom, cutUntil time.Time
 	origin            *origin
-	connections       map[*connection]bool
+	streamer          *streamer
+	// chunkLog has the flushed chunks by their sequences.
+	chunkLog    map[uint64][]byte
+	connections map[*connection]bool
 }
 
 func (n *node) getStream() replication.StreamID {
@@ -191,6 +206,7 @@ func (n *node) start(isNew bool) {
 		n.machine.Configure(replication.StreamID{Channel: channelID, Generation: generation}, replication.Config{Replicas: nodeNames}, isNew)
 	}
 	n.machine.SetNodes(nodeNames)
+	n.startStreamer()
 }
 
 // crash loses the node's unflushed writes, and starts it again after outage.
@@ -235,6 +251,8 @@ func (n *node) tick() {
 	if n.updateOrigin(); n.origin != nil {
 		n.origin.tick()
 	}
+	n.streamer.tick()
+	n.streamer.viewer.takeParts()
 }
 
 // runLater calls run outside the machine's call, unless the node has crashed by then.
@@ -252,15 +270,28 @@ func (n *node) Send(to string, message replication.Message) {
 	if n.isCutOff() || receiver.isCutOff() || message.NeedsPayload() && !message.Complete(n.records[message.Stream.Key(message.Records[0].Slot)]) {
 		return
 	}
+	if n.streamer.machine.SendReference(to, &message) {
+		return
+	}
 	encoded := message.Encode(time.Time{})
+	if message.IsLiveProposal() && time.Since(n.startTime) > 3*time.Second && n.hasHostFrames(&message.Records[0]) {
+		n.lateProposalCount++
+	}
 	n.schedule(roundTrip/2, func() {
-		if receiver.machine == nil {
-			return
-		}
-		if err := replication.Decode(encoded.Header, encoded.Payload, func(decoded replication.Message) { receiver.machine.Receive(n.name, decoded) }); err != nil {
-			n.t.Error(err)
+		if receiver.machine != nil {
+			receiver.receive(n.name, encoded.Header, encoded.Payload)
 		}
 	})
+}
+
+func (c *cluster) hasHostFrames(record *replication.Record) bool {
+	return !record.IsEntry() || len(c.decodeRecord(record.Payload).Audio) > 0
+}
+
+func (n *node) receive(from string, header, payload []byte) {
+	if err := replication.Decode(header, payload, func(decoded replication.Message) { n.machine.Receive(from, decoded) }); err != nil {
+		n.t.Error(err)
+	}
 }
 
 func (n *node) Write(write replication.Write) bool {
@@ -278,8 +309,13 @@ func (n *node) Write(write replication.Write) bool {
 	return true
 }
 
-func (*node) OnHeld(replication.StreamID, replication.Record)  {}
-func (*node) OnSaved(replication.StreamID, replication.Record) {}
+func (n *node) OnHeld(stream replication.StreamID, record replication.Record) {
+	n.streamer.machine.OnHeld(stream, &record)
+}
+
+func (n *node) OnSaved(stream replication.StreamID, record replication.Record) {
+	n.streamer.machine.OnSaved(stream, &record)
+}
 
 func (n *node) OnDurable(stream replication.StreamID, record replication.Record) {
 	current := n.origin

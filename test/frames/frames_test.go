@@ -4,13 +4,11 @@ package frames
 
 import (
 	"bytes"
-	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,13 +35,15 @@ func TestEveryAcknowledgedFrameIsRecordedOnceInOrderAndInSync(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { checkSchedule(t, rand.New(rand.NewPCG(seed, 0))) })
+			synctest.Test(t, func(t *testing.T) {
+				checkSchedule(t, rand.New(rand.NewPCG(seed, 0)), drawStreamingOptions(rand.New(rand.NewPCG(seed, 1))))
+			})
 		})
 	}
 }
 
-func checkSchedule(t *testing.T, random *rand.Rand) {
-	runs, c := drawEncoderRuns(random), newCluster(t, rand.New(rand.NewPCG(random.Uint64(), 0)))
+func checkSchedule(t *testing.T, random *rand.Rand, options streamingOptions) {
+	runs, c := drawEncoderRuns(random), newCluster(t, rand.New(rand.NewPCG(random.Uint64(), 0)), options)
 	var duration time.Duration
 	for _, run := range runs {
 		duration += run.Pause + run.Duration
@@ -56,16 +56,11 @@ func checkSchedule(t *testing.T, random *rand.Rand) {
 			}
 		})
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { c.run(ctx) })
 	h := &host{cluster: c, maxBacklogBytes: drawOne(random, 0, 0, 0, 0, 20_000)}
-	h.publish(runs)
 	// The replicas restart and repair, and the connections that wait for the uplink end.
-	time.Sleep(15 * time.Second)
-	cancel()
-	running.Wait()
-	time.Sleep(roundTrip)
+	h.runShow(t, runs, 15*time.Second)
+	h.checkViewers(t)
+	h.checkChunks(t)
 
 	for _, frame := range slices.Concat(h.frames[:]...) {
 		// Audio that overlaps the audio before a step of the timestamps is surplus.
@@ -184,7 +179,7 @@ func (h *host) readFile(t *testing.T, file []byte) (tracks [][]exportedFrame) {
 func (h *host) listExpectedFrames(track media.Track, selection recording.Range) (expected []*writtenFrame) {
 	isDecodable := false
 	for _, frame := range h.frames[track] {
-		isDecodable = frame.isSaved && (frame.Keyframe || isDecodable)
+		isDecodable = (frame.isSaved || frame.isShown) && (frame.Keyframe || isDecodable)
 		// The publisher's capture times follow the host's to within its rounding to the audio grid, and its filter for jitter.
 		margin := maxSkew
 		if frame.isSettling {
@@ -269,7 +264,7 @@ func (h *host) checkEvents(t *testing.T, name string, frames []exportedFrame, se
 // checkGaps requires that no gap has a frame of its track in it, that the file reports each loss and each wait of over a second, and that it reports a loss only after one.
 func (h *host) checkGaps(t *testing.T, name string, runs []encoderRun, tracks [][]exportedFrame, manifest *recording.Manifest) {
 	const edge = 4 * maxSkew
-	mayHaveLoss := h.maxBacklogBytes > 0 || slices.ContainsFunc(runs[1:], func(run encoderRun) bool { return run.Transition == replaceHost })
+	mayHaveLoss := h.maxBacklogBytes > 0 || h.beforeLoss != nil || slices.ContainsFunc(runs[1:], func(run encoderRun) bool { return run.Transition == replaceHost })
 	for _, frames := range tracks {
 		for index, frame := range frames {
 			maxWait := time.Second + 2*edge

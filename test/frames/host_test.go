@@ -99,6 +99,8 @@ type writtenFrame struct {
 	isSettling bool
 	// isSaved is set by an acknowledgement, and isDiscarded by the opposite one.
 	isSaved, isDiscarded bool
+	// isShown is true if a viewer got the frame as a saved one.
+	isShown bool
 	// mayBeLost is true for the frames of a host that was replaced, or that has a small backlog.
 	mayBeLost bool
 }
@@ -108,7 +110,9 @@ type host struct {
 	cluster *cluster
 	// maxBacklogBytes, unless it is 0, is so small that the publisher discards frames in an outage.
 	maxBacklogBytes int
-	mutex           sync.Mutex
+	// beforeLoss, if set, is called after the last frame. The host is then lost with its backlog.
+	beforeLoss func()
+	mutex      sync.Mutex
 	// frames has each track's frames in the order of their capture.
 	frames    [media.TrackCount][]*writtenFrame
 	publisher *client.Publisher
@@ -173,7 +177,12 @@ func (h *host) publish(runs []encoderRun) {
 		h.runEncoder(index, run, time.Since(decodeOrigin))
 		decodeOrigin = decodeOrigin.Add(-run.Jump)
 	}
-	h.finishPublisher(h.publisher, true)
+	if h.beforeLoss != nil {
+		h.beforeLoss()
+		h.publisher.Close()
+	} else {
+		h.finishPublisher(h.publisher, true)
+	}
 	h.replaced.Wait()
 }
 

@@ -66,7 +66,7 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 	var err error
 	n.origin = started
 	started.cutter, err = timeline.NewCutter(timeline.Options{
-		Channel: channelID, Log: started, NextIndex: status.NextIndex, Tail: tail, ReconnectWindow: n.reconnectWindow, ContinuesShow: stream.Generation > 0,
+		Channel: channelID, Log: started, Streamer: started, NextIndex: status.NextIndex, Tail: tail, ReconnectWindow: n.reconnectWindow, ContinuesShow: stream.Generation > 0,
 		IsSlotLost: func(track media.Track, index uint64) bool {
 			return n.machine.GetSlotState(stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
 		},
@@ -96,7 +96,7 @@ func (o *origin) grantCredit() {
 		return
 	}
 	credit := publish.Credit{RenditionCount: media.MaxRenditions}
-	if o.node.random.IntN(600) == 0 {
+	if o.node.random.IntN(600) == 0 && !o.node.neverSheds {
 		o.shedsUntil, o.renditionCount = time.Now().Add(time.Duration(o.node.random.IntN(5000))*time.Millisecond), o.node.random.IntN(media.MaxRenditions)
 	}
 	if time.Now().Before(o.shedsUntil) {

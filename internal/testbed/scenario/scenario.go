@@ -9,6 +9,7 @@ package scenario
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/topology"
 )
 
@@ -39,7 +40,9 @@ type Scenario struct {
 	Moves          []Move          `json:"moves,omitempty"`
 
 	DisabledSafeguards []string `json:"disabled_safeguards,omitempty"`
-	PlacementStrategy  string   `json:"placement_strategy,omitempty"`
+	// Release is the release policy of the channels.
+	Release           cluster.Release `json:"release,omitempty"`
+	PlacementStrategy string          `json:"placement_strategy,omitempty"`
 
 	// ProbesPerSecond is how many playlists all generators together probe.
 	ProbesPerSecond float64 `json:"probes_per_second"`
@@ -80,6 +83,8 @@ type ChannelGroup struct {
 	// BitrateVariation is the largest relative deviation from the nominal bitrate.
 	BitrateVariation float64 `json:"bitrate_variation"`
 	Network          Network `json:"network"`
+	// Release replaces Scenario.Release.
+	Release cluster.Release `json:"release,omitempty"`
 	// SendInterval batches each host's frames, which saves CPU and adds up to that much delay.
 	SendInterval time.Duration `json:"send_interval"`
 	// DrainTimeout is how long a host waits for its last acknowledgements after its show. Zero means 10 s.

@@ -106,6 +106,7 @@ func (s *Scenario) validate() error {
 	v.require(err == nil, "channel_prefix", "%v", err)
 	err = config.ValidateSafeguards(s.DisabledSafeguards)
 	v.require(err == nil, "disabled_safeguards", "%v", err)
+	validateRelease(v, s.Release)
 	v.require(len(s.Channels) > 0, "channels", "must have at least one group")
 	v.require(len(s.Viewers) > 0, "viewers", "must have at least one cohort")
 	for index, group := range s.Channels {
@@ -164,6 +165,7 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 		"%d must be 32000, 44100 or 48000", group.AudioSampleRate)
 	requireRange(v, "frame_rate", group.FrameRate, 5, 120)
 	requireRange(v, "keyframe_interval", group.KeyframeInterval, 200*time.Millisecond, 10*time.Second)
+	validateRelease(v, group.Release)
 	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 30)
 	requireRange(v, "bitrate_variation", group.BitrateVariation, 0, 0.9)
 	requireRange(v, "send_interval", group.SendInterval, 0, 200*time.Millisecond)
@@ -318,4 +320,8 @@ func (s *Scenario) validateSchedule() error {
 		}
 	}
 	return *v.first
+}
+
+func validateRelease(v validator, release cluster.Release) {
+	v.require(release.Validate() == nil, "release", "%q must be %q or %q", release, cluster.ReleaseSaved, cluster.ReleaseImmediate)
 }

@@ -1,0 +1,121 @@
+package frames
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// viewer is a push viewer next to one process of a replica. It takes saved parts in order, and
+// each released chunk that continues what it has. It tells frames apart only by session and number.
+type viewer struct {
+	cluster *cluster
+	name    string
+	// unreleased chunks wait for a notice, and released ones for the frames before them.
+	unreleased, released []*media.Chunk
+	nextIndex            uint64
+	// waitingSince is when the viewer first lacked a part of the entry at nextIndex, or zero.
+	waitingSince time.Time
+	cursors      [media.TrackCount]cursor
+	received     [media.TrackCount][]receivedFrame
+}
+
+// cursor is the next frame of a track. isDecodable is false after filler.
+type cursor struct {
+	session, next uint64
+	isDecodable   bool
+}
+
+type receivedFrame struct {
+	media.Frame
+	// isSaved is true if the cluster has promised to keep the frame.
+	isSaved, isStreamed bool
+}
+
+func (c *cluster) addViewer(name string) *viewer {
+	added := &viewer{cluster: c, name: name}
+	c.viewers = append(c.viewers, added)
+	return added
+}
+
+func (v *viewer) addChunk(chunk *media.Chunk) {
+	if !chunk.IsImmediate {
+		v.unreleased = append(v.unreleased[max(len(v.unreleased)-1000, 0):], chunk)
+		return
+	}
+	v.released = append(v.released, chunk)
+	v.takeChunks()
+}
+
+func (v *viewer) addNotice(notice *media.ChunkNotice) {
+	v.unreleased = slices.DeleteFunc(v.unreleased, func(chunk *media.Chunk) bool {
+		if !notice.Covers(chunk) {
+			return false
+		}
+		v.cluster.requireTwoCopies(chunk)
+		v.released = append(v.released, chunk)
+		return true
+	})
+	v.takeChunks()
+}
+
+func (v *viewer) takeChunks() {
+	for count := -1; count != len(v.released); {
+		count = len(v.released)
+		v.released = slices.DeleteFunc(v.released, func(chunk *media.Chunk) bool {
+			position := v.cursors[chunk.Track]
+			if position.isDecodable && position.session == chunk.Session && chunk.FirstFrame <= position.next {
+				v.takeFrames(chunk.Track, chunk.Session, chunk.FirstFrame, v.cluster.decodeFrames(chunk.Payload), receivedFrame{isSaved: !chunk.IsImmediate, isStreamed: true})
+				return true
+			}
+			return chunk.Index+20 < v.nextIndex
+		})
+	}
+}
+
+// takeFrames takes those of frames that the viewer lacks. kind has their other fields.
+func (v *viewer) takeFrames(track media.Track, session, first uint64, frames []media.Frame, kind receivedFrame) {
+	position := &v.cursors[track]
+	for index, frame := range frames {
+		if number := first + uint64(index); session > position.session || session == position.session && number >= position.next {
+			isContinued := position.isDecodable && session == position.session && number == position.next
+			if *position = (cursor{session, number + 1, frame.Keyframe || isContinued}); position.isDecodable {
+				kind.Frame = frame
+				v.received[track] = append(v.received[track], kind)
+			}
+		}
+	}
+}
+
+// takeParts takes the entries that are saved. It waits for a video part for at most a second.
+func (v *viewer) takeParts() {
+	for {
+		payload, err := v.cluster.readSlot(media.PartKey{Channel: channelID, Index: v.nextIndex})
+		if err != nil && media.GenerationOf(v.nextIndex) < v.cluster.generation {
+			v.nextIndex = media.FirstIndex(media.GenerationOf(v.nextIndex) + 1)
+			continue
+		} else if err != nil {
+			return
+		}
+		record := v.cluster.decodeRecord(payload)
+		var parts [media.TrackCount][]media.Frame
+		for _, trackEntry := range record.Entry.Tracks {
+			if parts[trackEntry.Track] = v.cluster.readHostFrames(record, trackEntry); trackEntry.Present && len(parts[trackEntry.Track]) < trackEntry.FrameCount {
+				if v.waitingSince.IsZero() {
+					v.waitingSince = time.Now()
+				}
+				if time.Since(v.waitingSince) < time.Second && time.Since(record.Entry.CaptureTime) < 3*time.Second {
+					return
+				}
+			}
+		}
+		for _, trackEntry := range record.Entry.Tracks {
+			if trackEntry.Present {
+				v.takeFrames(trackEntry.Track, record.Entry.Session, trackEntry.FirstFrame, parts[trackEntry.Track], receivedFrame{isSaved: true})
+			}
+		}
+		v.nextIndex, v.waitingSince = v.nextIndex+1, time.Time{}
+		v.takeChunks()
+	}
+}
