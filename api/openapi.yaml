@@ -450,6 +450,12 @@ components:
     Time: {type: string, format: date-time}
     Track: {type: string, enum: [audio, v0, v1, v2, v3, v4], description: v0 is the top rendition.}
     StreamKey: {type: string, pattern: "^[A-Za-z0-9._~-]{16,128}$", description: The default is random. Only its hash is stored.}
+    Release:
+      type: string
+      enum: [saved, immediate]
+      description: >-
+        When push viewers get a frame: once two regions have flushed it (the default), or
+        on arrival. Direct RTMP, SRT and WHIP hosts cannot resend, and are always treated as saved.
     ChannelSettings:
       type: object
       properties:
@@ -457,9 +463,10 @@ components:
         ended: {type: boolean}
         budget_ms: {type: integer, minimum: 300, maximum: 5000, description: The p99 delay that placement aims for. The default is 1500.}
         priority: {type: integer, minimum: 0, maximum: 100, description: Higher values get scarce edge capacity first.}
+        release: {$ref: "#/components/schemas/Release"}
     Channel:
       type: object
-      required: [id, has_stream_key, region, private, ended, budget_ms, priority, generation, replicas, rtmp_urls, rtmps_urls, publish_urls]
+      required: [id, has_stream_key, region, private, ended, budget_ms, priority, release, generation, replicas, rtmp_urls, rtmps_urls, publish_urls]
       properties:
         id: {type: string}
         stream_key: {type: string, description: "Only in the response that sets it, where the RTMP URLs include it too."}
@@ -472,6 +479,7 @@ components:
         ended: {type: boolean}
         budget_ms: {type: integer}
         priority: {type: integer}
+        release: {$ref: "#/components/schemas/Release"}
         generation: {type: integer, description: The stream identity. Part indexes start at generation times 2^32.}
         replicas: {$ref: "#/components/schemas/Names"}
         rtmp_urls: {type: array, items: {type: string}, description: The preferred URL comes first.}

@@ -65,6 +65,7 @@ func testChannels(api *apiClient) []string {
 		`{"id":"a","stream_key":"short"}`:  "stream_key has 5 characters",
 		`{"id":"a","region":"mars"}`:       `region \"mars\" must be one of`,
 		`{"id":"a","privat":true}`:         `unknown field \"privat\"`,
+		`{"id":"a","release":"soon"}`:      "must be",
 		`{"id":"a","budget_ms":1}`:         "budget_ms 1 must be from",
 		`{"id":"a"} {"id":"b"}`:            "content after its JSON value",
 		strings.Repeat("[", 20_000) + "1]": "exceeded max depth",
@@ -74,9 +75,10 @@ func testChannels(api *apiClient) []string {
 	api.call(413, "POST /v1/channels", strings.Repeat(" ", 100_000))
 	api.call(409, "POST /v1/channels", `{"id":"shop"}`)
 
-	api.call(200, "PATCH /v1/channels/shop", `{"budget_ms":1200,"priority":5}`)
+	api.call(200, "PATCH /v1/channels/shop", `{"budget_ms":1200,"priority":5,"release":"immediate"}`)
 	channel := api.callObject(200, "GET /v1/channels/shop", "")
 	require.EqualValues(t, 1200, channel["budget_ms"])
+	require.Equal(t, "immediate", channel["release"])
 	require.NotContains(t, string(api.call(200, "GET /v1/channels", "")), streamKey)
 
 	api.call(204, "DELETE /v1/channels/shop", "")

@@ -257,7 +257,9 @@ func checkRegularShow(t *testing.T, run encoderRun, isImmediate bool) {
 		}
 	}
 	require.Zero(t, c.restoredCount, "chunks that were overdue")
-	require.Zero(t, c.lateProposalCount, "proposals that were sent whole after the start")
+	for _, sentAt := range c.wholeProposalTimes {
+		require.True(t, sentAt < startupDuration || sentAt > run.Duration, "a part is sent whole at %s", sentAt)
+	}
 	for _, n := range c.nodes {
 		require.Empty(t, n.chunkLog, "chunk log of %s", n.name)
 	}

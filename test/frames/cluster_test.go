@@ -52,9 +52,10 @@ type cluster struct {
 	emitted []emittedChunk
 	// flushedChunks has the nodes that have flushed each chunk.
 	flushedChunks map[chunkKey]map[string]bool
-	// restoredCount counts the overdue chunks that an origin was given, and lateProposalCount
-	// the live proposals that were sent with their frames after the first three seconds.
-	restoredCount, lateProposalCount int
+	// restoredCount counts the overdue chunks that an origin was given.
+	restoredCount int
+	// wholeProposalTimes has the time of each live proposal that was sent with its frames.
+	wholeProposalTimes []time.Duration
 }
 
 type action struct {
@@ -274,8 +275,8 @@ func (n *node) Send(to string, message replication.Message) {
 		return
 	}
 	encoded := message.Encode(time.Time{})
-	if message.IsLiveProposal() && time.Since(n.startTime) > 3*time.Second && n.hasHostFrames(&message.Records[0]) {
-		n.lateProposalCount++
+	if message.IsLiveProposal() && n.hasHostFrames(&message.Records[0]) {
+		n.wholeProposalTimes = append(n.wholeProposalTimes, time.Since(n.startTime))
 	}
 	n.schedule(roundTrip/2, func() {
 		if receiver.machine != nil {

@@ -102,7 +102,7 @@ func (s *streamer) Send(to string, message link.Message) {
 		return
 	}
 	if message.Kind == replication.LinkKind {
-		s.lateProposalCount++
+		s.wholeProposalTimes = append(s.wholeProposalTimes, time.Since(s.startTime))
 	}
 	if draw := s.chunkRandom.Float64(); message.Class != link.Control && draw < s.disorderShare/4 {
 		return

@@ -99,6 +99,9 @@ func (v *viewer) takeParts() {
 			return
 		}
 		record := v.cluster.decodeRecord(payload)
+		if entry := &record.Entry; time.Since(entry.CaptureTime) < entry.Duration+entry.CutDelay+roundTrip+20*time.Millisecond {
+			return // No notice has arrived yet.
+		}
 		var parts [media.TrackCount][]media.Frame
 		for _, trackEntry := range record.Entry.Tracks {
 			if parts[trackEntry.Track] = v.cluster.readHostFrames(record, trackEntry); trackEntry.Present && len(parts[trackEntry.Track]) < trackEntry.FrameCount {

@@ -40,10 +40,11 @@ const (
 
 // channelSettings are the fields that an operator can change. Nil means unchanged.
 type channelSettings struct {
-	Private            *bool `json:"private"`
-	Ended              *bool `json:"ended"`
-	BudgetMilliseconds *int  `json:"budget_ms"`
-	Priority           *int  `json:"priority"`
+	Private            *bool            `json:"private"`
+	Ended              *bool            `json:"ended"`
+	BudgetMilliseconds *int             `json:"budget_ms"`
+	Priority           *int             `json:"priority"`
+	Release            *cluster.Release `json:"release"`
 }
 
 func (c channelSettings) applyTo(channel *cluster.Channel) error {
@@ -53,6 +54,12 @@ func (c channelSettings) applyTo(channel *cluster.Channel) error {
 	channel.Private, channel.Ended = *cmp.Or(c.Private, &channel.Private), *cmp.Or(c.Ended, &channel.Ended)
 	if channel.Priority = *cmp.Or(c.Priority, &channel.Priority); channel.Priority < 0 || channel.Priority > maxPriority {
 		return httpjson.Errorf(http.StatusBadRequest, "priority %d must be from 0 to %d", channel.Priority, maxPriority)
+	}
+	if c.Release != nil {
+		if err := c.Release.Validate(); err != nil {
+			return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
+		}
+		channel.Release = *c.Release
 	}
 	if budget := c.BudgetMilliseconds; budget != nil {
 		if int64(*budget) < minBudget.Milliseconds() || int64(*budget) > maxBudget.Milliseconds() {
@@ -71,28 +78,29 @@ type channelResponse struct {
 	// StreamKeySuspended is true from a restore until the key is replaced or revoked.
 	StreamKeySuspended bool `json:"stream_key_suspended"`
 	// StreamKeyID tells a client that holds a key whether it has been replaced.
-	StreamKeyID        string   `json:"stream_key_id,omitempty"`
-	Region             string   `json:"region"`
-	Private            bool     `json:"private"`
-	RevokedSubjects    []string `json:"revoked_subjects,omitempty"`
-	Ended              bool     `json:"ended"`
-	BudgetMilliseconds int64    `json:"budget_ms"`
-	Priority           int      `json:"priority"`
-	Generation         uint32   `json:"generation"`
-	Replicas           []string `json:"replicas"`
-	RTMPURLs           []string `json:"rtmp_urls"`
-	RTMPSURLs          []string `json:"rtmps_urls"`
-	PublishURLs        []string `json:"publish_urls"`
-	SRTURLs            []string `json:"srt_urls,omitempty"`
-	WHIPURLs           []string `json:"whip_urls,omitempty"`
-	WatchURL           string   `json:"watch_url,omitempty"`
+	StreamKeyID        string          `json:"stream_key_id,omitempty"`
+	Region             string          `json:"region"`
+	Private            bool            `json:"private"`
+	RevokedSubjects    []string        `json:"revoked_subjects,omitempty"`
+	Ended              bool            `json:"ended"`
+	BudgetMilliseconds int64           `json:"budget_ms"`
+	Priority           int             `json:"priority"`
+	Release            cluster.Release `json:"release"`
+	Generation         uint32          `json:"generation"`
+	Replicas           []string        `json:"replicas"`
+	RTMPURLs           []string        `json:"rtmp_urls"`
+	RTMPSURLs          []string        `json:"rtmps_urls"`
+	PublishURLs        []string        `json:"publish_urls"`
+	SRTURLs            []string        `json:"srt_urls,omitempty"`
+	WHIPURLs           []string        `json:"whip_urls,omitempty"`
+	WatchURL           string          `json:"watch_url,omitempty"`
 }
 
 func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) channelResponse {
 	response := channelResponse{
 		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", StreamKeySuspended: channel.StreamKeySuspended, Region: channel.Region,
 		Private: channel.Private, RevokedSubjects: channel.RevokedSubjects, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
-		Priority: channel.Priority, Generation: channel.Generation, Replicas: channel.Replicas,
+		Priority: channel.Priority, Release: channel.GetRelease(), Generation: channel.Generation, Replicas: channel.Replicas,
 	}
 	if response.HasStreamKey {
 		// The playback key is mixed in, so that a reader cannot test guesses of a chosen stream key.

@@ -25,9 +25,9 @@ const (
 	ReleaseImmediate Release = "immediate"
 )
 
-// Validate returns an error unless r is a known policy or empty.
+// Validate returns an error unless r is a known policy.
 func (r Release) Validate() error {
-	if r != "" && r != ReleaseSaved && r != ReleaseImmediate {
+	if r != ReleaseSaved && r != ReleaseImmediate {
 		return fmt.Errorf("release %.80q must be %q or %q", string(r), ReleaseSaved, ReleaseImmediate)
 	}
 	return nil

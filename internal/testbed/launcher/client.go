@@ -47,6 +47,8 @@ type ChannelRequest struct {
 	ID        string `json:"id"`
 	StreamKey string `json:"stream_key,omitempty"`
 	Region    string `json:"region,omitempty"`
+	// Release is "saved" or "immediate".
+	Release string `json:"release,omitempty"`
 }
 
 // Channel is the answer of POST /v1/channels.

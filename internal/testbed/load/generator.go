@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -174,7 +175,9 @@ func CreateChannels(ctx context.Context, s *scenario.Scenario, cluster *launcher
 	group.SetLimit(64)
 	for _, channel := range listHostedChannels(s.ListChannels(), shard) {
 		group.Go(func() error {
-			_, err := cluster.CreateChannel(ctx, launcher.ChannelRequest{ID: channel.ID, StreamKey: deriveStreamKey(cluster, channel.ID), Region: channel.Region})
+			_, err := cluster.CreateChannel(ctx, launcher.ChannelRequest{
+				ID: channel.ID, StreamKey: deriveStreamKey(cluster, channel.ID), Region: channel.Region, Release: string(cmp.Or(channel.Group.Release, s.Release)),
+			})
 			if status := new(*launcher.StatusError); errors.As(err, status) && (*status).Status == http.StatusConflict {
 				return nil
 			}

@@ -323,5 +323,5 @@ func (s *Scenario) validateSchedule() error {
 }
 
 func validateRelease(v validator, release cluster.Release) {
-	v.require(release.Validate() == nil, "release", "%q must be %q or %q", release, cluster.ReleaseSaved, cluster.ReleaseImmediate)
+	v.require(release == "" || release.Validate() == nil, "release", "%q must be %q or %q", release, cluster.ReleaseSaved, cluster.ReleaseImmediate)
 }
