@@ -57,8 +57,14 @@ var healthyLastMile = emulator.Conditions{Delay: emulator.Duration(20 * time.Mil
 // setLastMile opens or changes the link from a browser to the first node of site, and returns its base URL.
 func setLastMile(t *testing.T, running *launcher.Cluster, site string, conditions emulator.Conditions) string {
 	t.Helper()
+	return openLastMile(t, running, site, site, conditions)
+}
+
+// openLastMile is setLastMile for the link called id.
+func openLastMile(t *testing.T, running *launcher.Cluster, id, site string, conditions emulator.Conditions) string {
+	t.Helper()
 	forward, err := emulator.Client{URL: running.EmulatorURL}.SetForward(t.Context(), emulator.Forward{
-		ID: site, Destination: strings.TrimPrefix(running.InSite(site)[0].HTTPURL, "http://"), Profile: emulator.Profile{Conditions: conditions},
+		ID: id, Destination: strings.TrimPrefix(running.InSite(site)[0].HTTPURL, "http://"), Profile: emulator.Profile{Conditions: conditions},
 	})
 	require.NoError(t, err)
 	return "http://" + forward.Address
@@ -112,6 +118,8 @@ type shownFrame struct {
 	MediaTime float64 `json:"mediaTime"`
 	AudioTime float64 `json:"audioTime"`
 	Paused    bool    `json:"paused"`
+	// Opened is the wall time at which the element got its source.
+	Opened float64 `json:"opened"`
 	// DecodedCount is the number of pictures decoded so far, with those that a busy display omits.
 	DecodedCount int `json:"decodedCount"`
 }
@@ -124,6 +132,9 @@ type pageRecording struct {
 	Silences   []struct {
 		Duration float64 `json:"duration"`
 	} `json:"silences"`
+	// UnderrunCount is the number of times that the element ran out of media.
+	UnderrunCount   int `json:"underrunCount"`
+	RateChangeCount int `json:"rateChangeCount"`
 	// Marks are the wall times at which the marks of synthetic.Options.AudioMarkInterval were heard.
 	Marks []float64 `json:"marks"`
 	// States has each change of the page's state and rung, with its time in ms.

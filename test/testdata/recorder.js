@@ -1,7 +1,7 @@
 // Records what a page shows and sounds, independently of its player: the capture
 // time in each displayed picture (internal/testbed/synthetic), and each silence
 // and mark in the audio output. Times are in ms since 1970.
-const recording = { frames: [], slates: [], silences: [], marks: [], states: [], errors: [], silentSince: 0 };
+const recording = { frames: [], slates: [], silences: [], marks: [], states: [], errors: [], underruns: [], rateChanges: [], silentSince: 0, opened: 0 };
 const SLATE_HEIGHT = 36;
 const toWallTime = (time) => performance.timeOrigin + time;
 
@@ -25,9 +25,9 @@ function recordFrames(video) {
     const picture = new VideoFrame(video);
     if (Math.min(height, picture.displayHeight) > SLATE_HEIGHT) {
       // In a late callback the element already has a later picture.
-      const captured = readBarcode(context, picture) - Math.round(picture.timestamp / 1000 - mediaTime * 1000);
+      const captured = readBarcode(context, picture) - (video.srcObject ? 0 : Math.round(picture.timestamp / 1000 - mediaTime * 1000));
       const decodedCount = video.getVideoPlaybackQuality().totalVideoFrames;
-      recording.frames.push({ shown: toWallTime(expectedDisplayTime), captured, mediaTime: mediaTime * 1000, audioTime, paused: video.paused, decodedCount });
+      recording.frames.push({ shown: toWallTime(expectedDisplayTime), captured, mediaTime: mediaTime * 1000, audioTime, paused: video.paused, opened: recording.opened, decodedCount });
     } else {
       recording.slates.push(toWallTime(expectedDisplayTime));
     }
@@ -77,7 +77,10 @@ new MutationObserver((_, observer) => {
   if (!video) return;
   observer.disconnect();
   recordFrames(video);
-  recordAudio(video);
+  if (location.hash !== "#own-audio-output") recordAudio(video);
+  video.addEventListener("loadstart", () => (recording.opened = Date.now()));
+  video.addEventListener("waiting", () => video.seeking || recording.underruns.push(Date.now()));
+  video.addEventListener("ratechange", () => recording.rateChanges.push(Date.now()));
   video.addEventListener("error", () => recording.errors.push(video.error.message));
   const recordState = () => {
     const state = `${document.body.dataset.state} ${document.body.dataset.rung}`;
@@ -96,6 +99,8 @@ globalThis.readRecording = (since) => {
     frames: recording.frames.filter(({ shown }) => shown >= since),
     slateCount: recording.slates.filter((shown) => shown >= since).length,
     silences: [...recording.silences, ...open].filter(({ end }) => end >= since),
+    underrunCount: recording.underruns.filter((time) => time >= since).length,
+    rateChangeCount: recording.rateChanges.filter((time) => time >= since).length,
     marks: recording.marks.filter((heard) => heard >= since),
     states: recording.states.filter(({ time }) => time >= since).map(({ time, state }) => `${time - since}: ${state};`),
     errors: recording.errors,

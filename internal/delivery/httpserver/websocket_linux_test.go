@@ -16,14 +16,15 @@ import (
 )
 
 // requestUpgrade sends the handshake of RFC 6455 §1.2 with further header fields.
-func requestUpgrade(t *testing.T, server *testServer, target, fields string) (net.Conn, *bufio.Reader, *http.Response) {
+func requestUpgrade(t *testing.T, server *testServer, target, fields string) (net.Conn, *bufio.Reader, http.Response) {
 	connection, reader := dialTestServer(t, server.plainAddress)
 	_, err := io.WriteString(connection, "GET "+target+" HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"+
 		"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"+fields+"\r\n")
 	require.NoError(t, err)
 	response, err := http.ReadResponse(reader, nil)
 	require.NoError(t, err)
-	return connection, reader, response
+	t.Cleanup(func() { _, _ = connection.Close(), response.Body.Close() })
+	return connection, reader, *response
 }
 
 func TestWebSocketCarriesTheBodyOfAStream(t *testing.T) {
