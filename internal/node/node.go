@@ -21,7 +21,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/system/descriptor"
 	"github.com/sobel-market/livedge/internal/system/gcpacing"
-	"github.com/sobel-market/livedge/internal/system/hugepages"
 	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
@@ -55,17 +54,15 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	for _, run := range n.services {
 		group.Go(func() error { return run(servicesCtx) })
 	}
-	// The nodes that carry media keep their idle threads, for collections and failovers.
-	adaptRuntime := threads.Adapt
+	adaptations := []func(context.Context){threads.Adapt}
 	switch n.env.Self.Role {
 	case cluster.RoleRegional:
-		adaptRuntime = gcpacing.Adapt
+		adaptations = []func(context.Context){threads.AdaptForMedia, gcpacing.Adapt}
 	case cluster.RoleEdge:
-		adaptRuntime = gcpacing.AdaptOnEdge
+		adaptations = []func(context.Context){threads.AdaptForMedia, gcpacing.AdaptOnEdge}
 	}
-	group.Go(func() error { adaptRuntime(servicesCtx); return nil })
-	if role := n.env.Self.Role; role == cluster.RoleRegional || role == cluster.RoleEdge {
-		group.Go(func() error { hugepages.Advise(servicesCtx); return nil })
+	for _, adaptRuntime := range adaptations {
+		group.Go(func() error { adaptRuntime(servicesCtx); return nil })
 	}
 	n.env.Logger.Info("node started", "role", n.env.Self.Role, "region", n.env.Self.Region, "site", n.env.Self.Site)
 	select {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver/tlssession"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (
@@ -134,7 +135,7 @@ func (s *server) assignConnection(ctx context.Context, accepted *connection) {
 }
 
 func (s *server) countRequiredLoops() int {
-	return min(runtime.GOMAXPROCS(0), 1+int(s.connectionCount.Load())/connectionsPerLoop)
+	return min(threads.GetLimit(), 1+int(s.connectionCount.Load())/connectionsPerLoop)
 }
 
 // findLeastLoadedLoop returns nil if there is no loop. It requires s.mutex.

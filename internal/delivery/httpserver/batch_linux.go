@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver/tlssession"
 )
@@ -29,6 +30,9 @@ type batch struct {
 	// spare alternates with scratch as the buffer of the ciphertext.
 	spare []byte
 }
+
+// batches gives the loops that share a processor one batch, which then stays in that processor's cache.
+var batches = sync.Pool{New: func() any { return &batch{} }}
 
 func (b *batch) reset(room int) {
 	clear(b.chunks)

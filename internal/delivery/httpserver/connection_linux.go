@@ -249,7 +249,8 @@ func (c *connection) flush() {
 		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
 		return
 	}
-	batch := &c.loop.batch
+	batch := batches.Get().(*batch)
+	defer batches.Put(batch)
 	batch.reset(c.batchBytes)
 	hasMore := c.protocol.produce(batch)
 	c.sendBatch(batch)

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync/atomic"
 
+	"github.com/sobel-market/livedge/internal/system/threads"
 	"github.com/sobel-market/livedge/internal/system/udpoffload"
 )
 
@@ -25,7 +25,7 @@ type socket struct {
 }
 
 func openSockets(address string, logger *slog.Logger) (sockets []*socket, err error) {
-	socketCount := min(runtime.GOMAXPROCS(0), maxSocketCount)
+	socketCount := min(threads.GetLimit(), maxSocketCount)
 	for range socketCount {
 		opened := &socket{}
 		if opened.UDPConn, err = listenUDP(address, socketCount); err == nil {

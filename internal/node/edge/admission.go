@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -104,7 +103,7 @@ func (a *admitter) update(lag httpserver.Lag) {
 	elapsed := max(now-a.sampleTime, admission.Interval/2)
 	// A process that is not running has no pass to time, but its timer is late.
 	sample.Lag, sample.LoopUtilization = max(lag.LongestPass, a.readLinkLag(), elapsed-admission.Interval), float64(lag.BusyTime)/float64(elapsed)
-	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0)))
+	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit()))
 	a.sampleTime, a.cpuTime = now, cpuTime
 	a.controller.SetLimits(newLimits(self.Capacity))
 	a.controller.Update(now, sample)

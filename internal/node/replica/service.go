@@ -10,7 +10,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -228,7 +227,7 @@ func (s *Service) tick() {
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
-		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(runtime.GOMAXPROCS(0))),
+		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.streaming.Tick(time.Since(s.startedAt))

@@ -6,9 +6,11 @@
 package threads
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,10 +24,9 @@ const TimerSlack = 300 * time.Microsecond
 const (
 	sampleInterval = 50 * time.Millisecond
 	// A sample that is maxLateness late shows a burst. It multiplies the thread
-	// count by burstFactor, and the count does not fall for burstMemory.
+	// count by burstFactor, and the count does not fall for the policy's burstMemory.
 	maxLateness = 15 * time.Millisecond
 	burstFactor = 4
-	burstMemory = 3 * time.Second
 	// The CPU time of each usageWindow should be at most targetUtilization of the threads'.
 	usageWindow       = time.Second
 	targetUtilization = 0.7
@@ -33,15 +34,41 @@ const (
 	maxSingleThreadUsage = 0.9
 )
 
-// Adapt varies GOMAXPROCS between 1 and its present value until ctx ends, and then restores it.
-func Adapt(ctx context.Context) {
+// policy is what a kind of process pays to be ready for bursts.
+type policy struct {
+	minCount    int
+	burstMemory time.Duration
+}
+
+var (
+	defaultPolicy = policy{minCount: 1, burstMemory: 3 * time.Second}
+	// GOMAXPROCS cannot change during a garbage collection. A node whose collections
+	// delay its timers must therefore keep its threads from one collection to the next.
+	mediaPolicy = policy{minCount: 2, burstMemory: 10 * time.Second}
+)
+
+// adaptedLimit is GOMAXPROCS from before the adaptation, or 0 without one.
+var adaptedLimit atomic.Int64
+
+// GetLimit returns the number of threads that the process may use at once.
+func GetLimit() int { return cmp.Or(int(adaptedLimit.Load()), runtime.GOMAXPROCS(0)) }
+
+// Adapt varies GOMAXPROCS between 1 and its present value until ctx ends, and then
+// restores it. It returns at once if another call is in progress.
+func Adapt(ctx context.Context) { adaptCount(ctx, defaultPolicy) }
+
+// AdaptForMedia is Adapt for a node that carries media.
+func AdaptForMedia(ctx context.Context) { adaptCount(ctx, mediaPolicy) }
+
+func adaptCount(ctx context.Context, policy policy) {
 	limit := runtime.GOMAXPROCS(0)
-	if limit == 1 {
+	if limit <= policy.minCount || !adaptedLimit.CompareAndSwap(0, int64(limit)) {
 		return
 	}
+	defer adaptedLimit.Store(0)
 	defer runtime.GOMAXPROCS(limit)
 	startedAt := time.Now()
-	c := controller{limit: limit, count: limit, windowCPUTime: ReadCPUTime()}
+	c := controller{policy: policy, limit: limit, count: limit, windowCPUTime: ReadCPUTime()}
 	periodic.Run(ctx, sampleInterval, func() {
 		if previous := c.count; c.update(time.Since(startedAt), ReadCPUTime) != previous {
 			runtime.GOMAXPROCS(c.count)
@@ -51,6 +78,7 @@ func Adapt(ctx context.Context) {
 
 // controller chooses the thread count. It does no I/O.
 type controller struct {
+	policy
 	limit, count       int
 	sampledAt, burstAt time.Duration
 	// windowCPUTime is the process's CPU time at windowStart.
@@ -68,12 +96,12 @@ func (c *controller) update(now time.Duration, readCPUTime func() time.Duration)
 	cpuTime := readCPUTime()
 	cores := float64(cpuTime-c.windowCPUTime) / float64(now-c.windowStart)
 	c.windowStart, c.windowCPUTime = now, cpuTime
-	required := min(max(int(math.Ceil(cores/targetUtilization)), 1), c.limit)
+	required := min(int(math.Ceil(cores/targetUtilization)), c.limit)
 	// Much of the usage of two threads is the cost of waking each other.
 	if c.count == 2 && cores < maxSingleThreadUsage {
 		required = 1
 	}
-	if required > c.count || now-c.burstAt >= burstMemory {
+	if required = max(required, c.minCount); required > c.count || now-c.burstAt >= c.burstMemory {
 		c.count = required
 	}
 	return c.count

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,7 +29,7 @@ func (p *simulatedProcess) runFor(duration time.Duration, cores float64) int {
 }
 
 func TestCountFollowsUsage(t *testing.T) {
-	p := &simulatedProcess{controller: controller{limit: 16, count: 16}}
+	p := &simulatedProcess{controller: controller{policy: defaultPolicy, limit: 16, count: 16}}
 	require.Equal(t, 1, p.runFor(5*time.Second, 0.3))
 	require.Equal(t, 5, p.runFor(5*time.Second, 3))
 	require.Equal(t, 16, p.runFor(5*time.Second, 100))
@@ -37,18 +38,32 @@ func TestCountFollowsUsage(t *testing.T) {
 }
 
 func TestLateSampleRaisesTheCountAtOnceAndHoldsIt(t *testing.T) {
-	p := &simulatedProcess{controller: controller{limit: 8, count: 8}}
+	p := &simulatedProcess{controller: controller{policy: defaultPolicy, limit: 8, count: 8}}
 	require.Equal(t, 1, p.runFor(5*time.Second, 0.1))
 	require.Equal(t, 4, p.advance(80*time.Millisecond, 1))
 	require.Equal(t, 8, p.advance(80*time.Millisecond, 4))
-	require.Equal(t, 8, p.runFor(burstMemory-sampleInterval, 0.1))
+	require.Equal(t, 8, p.runFor(p.burstMemory-sampleInterval, 0.1))
 	require.Equal(t, 1, p.runFor(2*usageWindow, 0.1))
+}
+
+func TestMediaNodeKeepsTwoThreadsAndThoseOfARecurringBurst(t *testing.T) {
+	p := &simulatedProcess{controller: controller{policy: mediaPolicy, limit: 8, count: 8}}
+	require.Equal(t, 2, p.runFor(15*time.Second, 0.1))
+	for range 3 {
+		require.Equal(t, 8, p.advance(80*time.Millisecond, 2))
+		require.Equal(t, 8, p.runFor(8*time.Second, 0.1))
+	}
+	require.Equal(t, 2, p.runFor(4*time.Second, 0.1))
 }
 
 func TestAdaptRestoresTheLimit(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	ctx, cancel := context.WithCancel(t.Context())
-	time.AfterFunc(2*sampleInterval, func() { runtime.GOMAXPROCS(1); cancel() })
+	time.AfterFunc(2*sampleInterval, func() {
+		runtime.GOMAXPROCS(1)
+		assert.Equal(t, 3, GetLimit())
+		cancel()
+	})
 	Adapt(ctx)
 	require.Equal(t, 3, runtime.GOMAXPROCS(0))
 }
