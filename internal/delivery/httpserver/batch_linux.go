@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver/tlssession"
 )
@@ -27,12 +26,9 @@ type batch struct {
 	sealedSize int
 	// room is the number of body bytes that may still be added.
 	room int
-	// spare alternates with scratch as the buffer of the ciphertext.
-	spare []byte
+	// ciphertext is the memory of the only chunk after encrypt.
+	ciphertext []byte
 }
-
-// batches gives the loops that share a processor one batch, which then stays in that processor's cache.
-var batches = sync.Pool{New: func() any { return &batch{} }}
 
 func (b *batch) reset(room int) {
 	clear(b.chunks)
@@ -51,11 +47,12 @@ func (b *batch) appendShared(chunk []byte) {
 }
 
 // encrypt replaces the content of b with the output of session.
-func (b *batch) encrypt(session *tlssession.Session) error {
+func (b *batch) encrypt(session *tlssession.Session) (err error) {
 	b.seal()
-	ciphertext, err := session.Seal(b.spare[:0], b.chunks...)
-	b.reset(b.room)
-	b.scratch, b.spare = ciphertext, b.scratch
+	b.ciphertext, err = session.Seal(b.ciphertext[:0], b.chunks...)
+	if b.reset(b.room); len(b.ciphertext) > 0 {
+		b.chunks, b.isShared = append(b.chunks, b.ciphertext), append(b.isShared, false)
+	}
 	return err
 }
 

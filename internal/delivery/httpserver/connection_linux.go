@@ -249,8 +249,7 @@ func (c *connection) flush() {
 		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
 		return
 	}
-	batch := batches.Get().(*batch)
-	defer batches.Put(batch)
+	batch := &c.loop.batch
 	batch.reset(c.batchBytes)
 	hasMore := c.protocol.produce(batch)
 	c.sendBatch(batch)

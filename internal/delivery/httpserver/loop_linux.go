@@ -63,6 +63,7 @@ type loop struct {
 	vectors             [maxBatchChunks]unix.Iovec
 	received, plaintext [receiveBytesLimit]byte
 	headerBlock         []byte
+	batch               batch
 	request             requestBuilder
 	paths               pathCache
 	output              Output
