@@ -36,15 +36,13 @@ func TestVideoJSContinuesAfterPausesOfSixSeconds(t *testing.T) {
 }
 
 func TestStockPlayerContinuesAfterItsHostReturnsWithoutAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
-		running, channel := startSingleSite(t)
-		show := startHost(t, running, channel, useLowBitrates)
-		tab := startStockPlayback(t, running, "hls.js")
-		require.NoError(t, show.stop())
-		startHost(t, running, channel, func(options *host.Options) {
-			useLowBitrates(options)
-			options.Source.AudioBitrate = 0
-		})
-		tab.waitForVideo(time.Now(), 150)
+	running, channel := startSingleSite(t)
+	show := startHost(t, running, channel, useLowBitrates)
+	tab := startStockPlayback(t, running, "hls.js")
+	require.NoError(t, show.stop())
+	startHost(t, running, channel, func(options *host.Options) {
+		useLowBitrates(options)
+		options.Source.AudioBitrate = 0
 	})
+	tab.waitForVideo(time.Now(), 150)
 }

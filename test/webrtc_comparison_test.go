@@ -40,6 +40,7 @@ paths:
 
 // whepPage sends no candidate, and replaces the server's port by the relay's, so media can take no other path.
 const whepPage = `<!doctype html><body><video id="video" autoplay muted></video><script type="module">
+	(await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks()[0].stop();
 	const peer = new RTCPeerConnection();
 	peer.addTransceiver("video", { direction: "recvonly" });
 	peer.ontrack = ({ track }) => { video.srcObject = new MediaStream([track]); };
@@ -119,7 +120,7 @@ func openMediaMTXPage(t *testing.T, source synthetic.Options, lastMile emulator.
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- host.Run(ctx, options) }()
-	t.Cleanup(func() { cancel(); <-result })
+	t.Cleanup(func() { cancel(); require.NoError(t, <-result) })
 	time.Sleep(5 * time.Second) // MediaMTX inspects an RTMP stream for 2 s before it offers it.
 
 	relayPort := startDatagramRelay(t, udpAddress, lastMile)
@@ -127,7 +128,9 @@ func openMediaMTXPage(t *testing.T, source synthetic.Options, lastMile emulator.
 		fmt.Fprintf(response, whepPage, httpAddress, relayPort)
 	}))
 	t.Cleanup(page.Close)
-	tab := startBrowser(t, chromedp.Flag("allow-loopback-in-peer-connection", true))
+	// Chromium uses the loopback interface only in a page that may capture media.
+	tab := startBrowser(t, chromedp.Flag("allow-loopback-in-peer-connection", true),
+		chromedp.Flag("use-fake-ui-for-media-stream", true), chromedp.Flag("use-fake-device-for-media-stream", true))
 	tab.run(chromedp.Navigate(page.URL + ownAudioOutput))
 	tab.waitForVideo(time.Now(), 30)
 	return tab

@@ -26,7 +26,7 @@ const (
 func (v *view) isCurrent(now time.Time) bool { return v.isWarm && v.lag(now) < currentLag }
 
 func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now time.Time) *failure {
-	if current.isLive(now, e.service.limits) && current.newest().formats[e.track] == nil {
+	if current.isLive(now, e.service.limits) && current.newest().findListedFormat(e.track) == nil {
 		return failureUnknownMedia
 	}
 	current = e.channel.requirePlaylist(current, e.track, now)
@@ -137,7 +137,7 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	if slots[0].age(now) >= e.service.limits.expire {
 		return failureExpired
 	}
-	if slots[0].formats[e.track] == nil {
+	if slots[0].findListedFormat(e.track) == nil {
 		return failureUnknownMedia
 	}
 	e.channel.requireVideo(current, e.track, slots[0].entry.Index, now)
@@ -201,6 +201,9 @@ func (e *exchange) redirectToSilence(current *view) *failure {
 // selectPart returns what the request gets for slot, or nil if that is not known yet, and the track that it is of.
 func (e *exchange) selectPart(slot *slot) (*part, media.Track) {
 	track := e.track
+	if slot.lacksAudio(track) {
+		return slot.loadSilence(), track
+	}
 	if e.allowsSlate && track.IsVideo() {
 		switch outcome := slot.tracks[track].outcome.Load(); {
 		case outcome == outcomePending:
@@ -216,7 +219,7 @@ func (e *exchange) selectPart(slot *slot) (*part, media.Track) {
 
 func (e *exchange) pollInit(output *httpserver.Output, current *view, now time.Time) *failure {
 	for _, slot := range slices.Backward(current.window) {
-		if format := slot.formats[e.track]; format != nil && uint64(format.version) == e.number {
+		if format := slot.findListedFormat(e.track); format != nil && uint64(format.version) == e.number {
 			e.sendBody(output, format.data, selectMediaType(e.track), fieldImmutable)
 			return nil
 		}

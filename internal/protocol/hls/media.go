@@ -64,12 +64,16 @@ func SelectWindow(entries []*media.IndexEntry, maxContentAge time.Duration) []*m
 	return entries[first:]
 }
 
-// FindTrack is entry.FindTrack, extended to the slate.
+// FindTrack is entry.FindTrack, extended to the slate and to the silence of an entry without audio.
 func FindTrack(entry *media.IndexEntry, track media.Track) (media.TrackEntry, bool) {
-	if track != media.TrackSlate {
-		return entry.FindTrack(track)
+	trackEntry, found := entry.FindTrack(track)
+	switch {
+	case track == media.TrackSlate:
+		return filler.SlateEntry(entry, track), true
+	case track == media.TrackAudio && !found:
+		return filler.SilenceEntry(entry), true
 	}
-	return filler.SlateEntry(entry, track), true
+	return trackEntry, found
 }
 
 // Render returns track's playlist for window, a result of SelectWindow or a
