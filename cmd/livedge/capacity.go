@@ -21,8 +21,8 @@ func init() {
 their delay passes the limit. Linux only; the machine should be otherwise idle.
 
   SERVER     livedge, net-http, baseline, floor, nginx, varnish or mediamtx
-  PROTOCOL   hls or push
-  TRANSPORT  http1, http1-tls or http2-tls
+  PROTOCOL   hls, push (whole parts), frames (push with single frames) or webrtc (mediamtx)
+  TRANSPORT  http1, http1-tls, http2-tls or udp (webrtc)
   VIEWERS    where the search starts`,
 		Example: "  livedge capacity livedge/hls/http2-tls nginx/hls/http2-tls",
 		Args:    cobra.MinimumNArgs(1),

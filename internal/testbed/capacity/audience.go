@@ -47,6 +47,14 @@ type watchedChannel struct {
 type watchedTrack struct {
 	catalog
 	playlists playlistCache
+	frames    frameCatalog
+}
+
+func findTrackPosition(track media.Track) int {
+	if track == media.TrackAudio {
+		return 0
+	}
+	return 1
 }
 
 func newAudience(mode Mode, endpoint endpoint, tlsConfig *tls.Config, channels []string, seed uint64) *audience {
@@ -59,6 +67,7 @@ func newAudience(mode Mode, endpoint endpoint, tlsConfig *tls.Config, channels [
 	for rank, name := range channels {
 		channel := &watchedChannel{name: name}
 		channel.tracks[0].channel, channel.tracks[0].isAudio, channel.tracks[1].channel = name, true, name
+		channel.tracks[0].frames.channel, channel.tracks[0].frames.isAudio, channel.tracks[1].frames.channel = name, true, name
 		total += 1 / float64(rank+1)
 		a.channels, a.cumulativeWeights = append(a.channels, channel), append(a.cumulativeWeights, total)
 	}
@@ -112,7 +121,9 @@ func (a *audience) startSessions(ctx context.Context, random *rand.Rand) {
 
 func (a *audience) startViewer(ctx context.Context, channel *watchedChannel) {
 	switch {
-	case a.mode.Protocol == ProtocolPush:
+	case a.mode.Protocol == ProtocolWebRTC:
+		a.keepWatching(ctx, func() error { return a.watchWebRTC(ctx, channel) })
+	case a.mode.Protocol != ProtocolHLS:
 		startTime := time.Now()
 		recordFirstPart := sync.OnceFunc(func() { a.firstParts.recordDelay(startTime) })
 		a.keepConnected(ctx, func(connection net.Conn) error { return a.watchPush(connection, channel, recordFirstPart) })
@@ -127,9 +138,14 @@ func (a *audience) startViewer(ctx context.Context, channel *watchedChannel) {
 
 // keepConnected calls watch with a new connection until ctx ends.
 func (a *audience) keepConnected(ctx context.Context, watch func(net.Conn) error) {
+	a.keepWatching(ctx, func() error { return a.watchOnce(ctx, watch) })
+}
+
+// keepWatching records each error of watch, and calls it again until ctx ends.
+func (a *audience) keepWatching(ctx context.Context, watch func() error) {
 	a.tasks.Go(func() {
 		for {
-			err := a.watchOnce(ctx, watch)
+			err := watch()
 			// A dial can reach the deadline of a session before ctx does.
 			if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline) {
 				return
@@ -166,16 +182,22 @@ func formatPushPath(channel string) string {
 func (a *audience) watchPush(connection net.Conn, channel *watchedChannel, onVideo func()) error {
 	var body io.Reader
 	var err error
+	path := formatPushPath(channel.name)
+	if a.mode.Protocol == ProtocolFrames {
+		path += "&chunks=1"
+	}
 	if a.mode.Transport == TransportHTTP2TLS {
-		body, err = openHTTP2Stream(connection, formatPushPath(channel.name))
+		body, err = openHTTP2Stream(connection, path)
 	} else {
-		body, err = requestOverHTTP1(connection, bufio.NewReader(connection), formatPushPath(channel.name))
+		body, err = requestOverHTTP1(connection, bufio.NewReader(connection), path)
 	}
 	if err != nil {
 		return err
 	}
 	reader := push.NewReader(body)
-	reader.ReuseBuffer = true
+	if reader.ReuseBuffer = true; a.mode.Protocol == ProtocolFrames {
+		return a.readFrames(reader, channel)
+	}
 	var previous [2]*verifiedPart
 	for {
 		message, err := reader.ReadMessage()
@@ -184,16 +206,14 @@ func (a *audience) watchPush(connection net.Conn, channel *watchedChannel, onVid
 		}
 		switch message := message.(type) {
 		case push.Part:
-			position := 1
-			if message.Track == media.TrackAudio {
-				position = 0
-			} else {
+			position := findTrackPosition(message.Track)
+			if message.Track.IsVideo() {
 				onVideo()
 			}
 			if previous[position], err = channel.tracks[position].verify(message.Index, message.Data, previous[position]); err != nil {
 				return err
 			}
-			a.recorder.recordPart(previous[position])
+			a.recorder.recordDelivery(previous[position].sendTime)
 		case push.Gap:
 			a.recorder.recordError(fmt.Errorf("gap in %s with cause %s", message.Track, message.Cause))
 			previous = [2]*verifiedPart{}

@@ -29,11 +29,17 @@ type bench struct {
 	options   Options
 	directory string
 	channels  []string
-	// clusters has a cluster with running hosts for each livedge binary.
-	clusters    map[string]*launcher.Cluster
+	// clusters have running hosts.
+	clusters    map[clusterKey]*launcher.Cluster
 	hostContext context.Context
 	stopHosts   context.CancelFunc
 	hosts       sync.WaitGroup
+}
+
+// clusterKey is what the cases that share a cluster have in common.
+type clusterKey struct {
+	binary      string
+	isImmediate bool
 }
 
 func formatCores(cores []int) string {
@@ -50,7 +56,7 @@ func newBench(options Options) (*bench, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bench{options: options, directory: directory, clusters: map[string]*launcher.Cluster{}}
+	b := &bench{options: options, directory: directory, clusters: map[clusterKey]*launcher.Cluster{}}
 	b.hostContext, b.stopHosts = context.WithCancel(context.Background())
 	for rank := range options.ChannelCount {
 		b.channels = append(b.channels, "ch"+strconv.Itoa(rank))
@@ -67,9 +73,9 @@ func (b *bench) close() {
 	_ = os.RemoveAll(b.directory)
 }
 
-// getCluster returns the cluster of binary, and starts it at the first call.
-func (b *bench) getCluster(ctx context.Context, binary string) (*launcher.Cluster, error) {
-	if running := b.clusters[binary]; running != nil {
+// getCluster returns the cluster of key, and starts it at the first call.
+func (b *bench) getCluster(ctx context.Context, key clusterKey) (*launcher.Cluster, error) {
+	if running := b.clusters[key]; running != nil {
 		return running, nil
 	}
 	stateDirectory, err := os.MkdirTemp(b.directory, "cluster-")
@@ -77,7 +83,7 @@ func (b *bench) getCluster(ctx context.Context, binary string) (*launcher.Cluste
 		return nil, err
 	}
 	running, err := launcher.Start(ctx, launcher.Options{
-		Binary: binary, StateDirectory: stateDirectory,
+		Binary: key.binary, StateDirectory: stateDirectory,
 		ConfigureNode: func(_ cluster.Node, node *config.Node) {
 			node.Retention, node.Testing.DisabledSafeguards = 20*time.Second, b.options.DisabledSafeguards
 		},
@@ -90,6 +96,6 @@ func (b *bench) getCluster(ctx context.Context, binary string) (*launcher.Cluste
 	if err != nil {
 		return nil, err
 	}
-	b.clusters[binary] = running
-	return running, errors.Join(running.Kill(ctx, running.InSite(measuredSite)[0].Name), b.startClusterHosts(ctx, running))
+	b.clusters[key] = running
+	return running, errors.Join(running.Kill(ctx, running.InSite(measuredSite)[0].Name), b.startClusterHosts(ctx, running, key.isImmediate))
 }

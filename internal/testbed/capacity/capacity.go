@@ -38,10 +38,14 @@ const (
 const (
 	ProtocolHLS  = "hls"
 	ProtocolPush = "push"
+	// ProtocolFrames is the push protocol with chunks, of channels that release each frame on arrival.
+	ProtocolFrames = "frames"
+	ProtocolWebRTC = "webrtc"
 
 	TransportHTTP1    = "http1"
 	TransportHTTP1TLS = "http1-tls"
 	TransportHTTP2TLS = "http2-tls"
+	TransportUDP      = "udp"
 )
 
 // Mode is how viewers watch.
@@ -76,10 +80,12 @@ func ParseCase(text string) (Case, error) {
 var (
 	hlsModes       = []Mode{{ProtocolHLS, TransportHTTP1}, {ProtocolHLS, TransportHTTP1TLS}, {ProtocolHLS, TransportHTTP2TLS}}
 	pushModes      = []Mode{{ProtocolPush, TransportHTTP1}, {ProtocolPush, TransportHTTP1TLS}, {ProtocolPush, TransportHTTP2TLS}}
+	frameModes     = []Mode{{ProtocolFrames, TransportHTTP1}, {ProtocolFrames, TransportHTTP1TLS}, {ProtocolFrames, TransportHTTP2TLS}}
 	supportedModes = map[Server][]Mode{
-		ServerLivedge: slices.Concat(hlsModes, pushModes), ServerStandardLibrary: slices.Concat(hlsModes, pushModes),
-		ServerBaseline: slices.Concat(hlsModes, pushModes),
-		ServerFloor:    pushModes[:2], ServerNginx: hlsModes, ServerVarnish: hlsModes[:1], ServerMediaMTX: hlsModes[:1],
+		ServerLivedge: slices.Concat(hlsModes, pushModes, frameModes), ServerStandardLibrary: slices.Concat(hlsModes, pushModes),
+		ServerBaseline: slices.Concat(hlsModes, pushModes, frameModes),
+		ServerFloor:    pushModes[:2], ServerNginx: hlsModes, ServerVarnish: hlsModes[:1],
+		ServerMediaMTX: {hlsModes[0], {ProtocolWebRTC, TransportUDP}},
 	}
 )
 

@@ -49,6 +49,31 @@ func TestCatalogDetectsWrongParts(t *testing.T) {
 	}
 }
 
+func TestFrameCatalogDetectsWrongFrames(t *testing.T) {
+	parts, track := makeVideoParts(t, "ch0"), &frameCatalog{channel: "ch0"}
+	receive := func(received frameRun, data []byte) (frameRun, error) {
+		run, err := track.verifyFragment(data)
+		if err == nil {
+			err = track.extendRun(&received, run)
+		}
+		return received, err
+	}
+	first, err := receive(frameRun{}, parts[0])
+	require.NoError(t, err)
+	second, err := receive(first, parts[1])
+	require.NoError(t, err)
+	assert.EqualValues(t, 12, second.count)
+
+	corrupted := bytes.Clone(parts[1])
+	corrupted[len(corrupted)-9] ^= 1
+	for name, data := range map[string][]byte{
+		"duplicate": parts[0], "skip": parts[2], "corruption": corrupted, "truncation": parts[1][:100], "other channel": makeVideoParts(t, "ch1")[1],
+	} {
+		_, err := receive(first, data)
+		assert.ErrorIs(t, err, errWrongContent, name)
+	}
+}
+
 func TestRecorderReportsThe99thPercentile(t *testing.T) {
 	var delays recorder
 	delays.buckets[3].Add(989)

@@ -199,7 +199,7 @@ func (c *partChain) formatPath() string {
 
 func (c *partChain) handleBody(body []byte) (err error) {
 	if c.previous, err = c.track.verify(c.number, body, c.previous); err == nil {
-		c.recorder.recordPart(c.previous)
+		c.recorder.recordDelivery(c.previous.sendTime)
 		c.number++
 	}
 	return err

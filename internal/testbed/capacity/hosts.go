@@ -15,14 +15,18 @@ import (
 const audioBitrate = 64_000
 
 // startClusterHosts creates the channels and publishes them until the bench closes.
-func (b *bench) startClusterHosts(ctx context.Context, running *launcher.Cluster) error {
+func (b *bench) startClusterHosts(ctx context.Context, running *launcher.Cluster, isImmediate bool) error {
 	tlsConfig, err := running.LoadTLSConfig()
 	if err != nil {
 		return err
 	}
 	origin := running.WithRole(cluster.RoleRegional)[0]
 	for rank, name := range b.channels {
-		channel, err := running.CreateChannel(ctx, launcher.ChannelRequest{ID: name, Region: origin.Region})
+		request := launcher.ChannelRequest{ID: name, Region: origin.Region}
+		if isImmediate {
+			request.Release = string(cluster.ReleaseImmediate)
+		}
+		channel, err := running.CreateChannel(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -13,8 +13,8 @@ const maxRecordedDelay = 2 * time.Second
 // recorder collects what viewers observe.
 type recorder struct {
 	// buckets counts responses by milliseconds of delay.
-	buckets   [maxRecordedDelay/time.Millisecond + 1]atomic.Int64
-	partCount atomic.Int64
+	buckets       [maxRecordedDelay/time.Millisecond + 1]atomic.Int64
+	deliveryCount atomic.Int64
 
 	mutex        sync.Mutex // guards the fields below
 	errorCount   int
@@ -24,9 +24,9 @@ type recorder struct {
 
 // observation is what a recorder collected since it was last read.
 type observation struct {
-	p99                    time.Duration
-	sampleCount, partCount int64
-	errorCount             int
+	p99                        time.Duration
+	sampleCount, deliveryCount int64
+	errorCount                 int
 	// lastError is the last of errorCount. wrongContent is never cleared.
 	lastError, wrongContent error
 }
@@ -35,9 +35,10 @@ func (r *recorder) recordDelay(sendTime time.Time) {
 	r.buckets[min(max(time.Since(sendTime), 0), maxRecordedDelay)/time.Millisecond].Add(1)
 }
 
-func (r *recorder) recordPart(part *verifiedPart) {
-	r.partCount.Add(1)
-	r.recordDelay(part.sendTime)
+// recordDelivery counts a part, or a video frame if the protocol delivers single frames.
+func (r *recorder) recordDelivery(sendTime time.Time) {
+	r.deliveryCount.Add(1)
+	r.recordDelay(sendTime)
 }
 
 func (r *recorder) recordError(err error) {
@@ -52,7 +53,7 @@ func (r *recorder) recordError(err error) {
 func (r *recorder) takeObservation() observation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	result := observation{partCount: r.partCount.Swap(0), errorCount: r.errorCount, lastError: r.lastError, wrongContent: r.wrongContent}
+	result := observation{deliveryCount: r.deliveryCount.Swap(0), errorCount: r.errorCount, lastError: r.lastError, wrongContent: r.wrongContent}
 	r.errorCount, r.lastError = 0, nil
 	var cumulative [len(r.buckets)]int64
 	var total int64

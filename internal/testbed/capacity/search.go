@@ -13,9 +13,10 @@ const (
 	// of the same length follows it, from settleTime to maxSettleTime.
 	joinBitsPerCoreSecond = 1_200_000_000
 	// maxHandshakesPerCoreSecond keeps a nearly full edge from refusing the TLS viewers of one step.
-	maxHandshakesPerCoreSecond = 300
-	settleTime                 = time.Second
-	maxSettleTime              = 3 * time.Second
+	maxHandshakesPerCoreSecond  = 300
+	maxWebRTCJoinsPerCoreSecond = 25
+	settleTime                  = time.Second
+	maxSettleTime               = 3 * time.Second
 	// partsPerViewerSecond is five parts each of audio and video.
 	partsPerViewerSecond = 10
 	// minDeliveredShare allows for the parts that are in flight at a window's ends.
@@ -46,7 +47,7 @@ func (b *bench) runCase(ctx context.Context, measured Case, seed uint64) (Measur
 }
 
 func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measurement, error) {
-	server, err := b.startServer(ctx, measured.Server)
+	server, err := b.startServer(ctx, measured)
 	if err != nil {
 		return Measurement{}, err
 	}
@@ -79,7 +80,9 @@ func (b *bench) runTrial(ctx context.Context, measured Case, seed uint64) (Measu
 func (t *trial) growAudience(ctx context.Context, viewerCount int) {
 	// A join's cost is mostly the media since the last keyframe.
 	joinRate := max(1, joinBitsPerCoreSecond*len(t.options.ServerCores)/max(t.options.VideoBitrate, 1_000_000))
-	if t.measured.Transport != TransportHTTP1 {
+	if t.measured.Protocol == ProtocolWebRTC {
+		joinRate = min(joinRate, maxWebRTCJoinsPerCoreSecond*len(t.options.ServerCores))
+	} else if t.measured.Transport != TransportHTTP1 {
 		joinRate = min(joinRate, maxHandshakesPerCoreSecond*len(t.options.ServerCores))
 	}
 	joinTime := time.Second * time.Duration(viewerCount-t.audience.viewerCount) / time.Duration(joinRate)
@@ -135,13 +138,17 @@ func (t *trial) measureWindow(ctx context.Context) (Measurement, error) {
 		LoadCores:      (readProcessUsage(os.Getpid()).cpuTime - loadBefore.cpuTime).Seconds() / elapsed,
 		BytesPerViewer: (serverAfter.residentBytes - t.idleBytes) / int64(t.audience.viewerCount),
 	}
-	switch delivered := float64(observed.partCount) / (partsPerViewerSecond * elapsed * float64(result.ViewerCount)); {
+	expectedRate, unit := float64(partsPerViewerSecond), "parts"
+	if t.measured.Protocol == ProtocolFrames || t.measured.Protocol == ProtocolWebRTC {
+		expectedRate, unit = framesPerViewerSecond, "single frames"
+	}
+	switch delivered := float64(observed.deliveryCount) / (expectedRate * elapsed * float64(result.ViewerCount)); {
 	case observed.errorCount > 0:
 		result.Failure = fmt.Sprintf("%d errors, the last: %.80v", observed.errorCount, observed.lastError)
 	case observed.p99 >= t.options.MaxDelay:
 		result.Failure = "too slow"
 	case delivered < minDeliveredShare:
-		result.Failure = fmt.Sprintf("%.0f%% of the parts delivered", 100*delivered)
+		result.Failure = fmt.Sprintf("%.0f%% of the %s delivered", 100*delivered, unit)
 	}
 	fmt.Fprintf(t.options.Progress, "%-25s %s\n", t.measured, result)
 	joined, firstParts := burst.recorder.takeObservation(), burst.firstParts.takeObservation()

@@ -43,12 +43,14 @@ type serverSettings struct {
 	FloorOptions
 	RTMPAddress, Directory, User string
 	CoreCount, FileLimit         int
+	ServesWebRTC                 bool
 }
 
 func trimScheme(url string) string { return url[strings.Index(url, "//")+2:] }
 
-// startServer starts a fresh process of server on the server's cores.
-func (b *bench) startServer(ctx context.Context, server Server) (*runningServer, error) {
+// startServer starts a fresh process of the case's server on the server's cores.
+func (b *bench) startServer(ctx context.Context, measured Case) (*runningServer, error) {
+	server := measured.Server
 	binary, err := os.Executable()
 	if server == ServerBaseline {
 		binary, err = exec.LookPath(b.options.BaselineBinary)
@@ -56,7 +58,7 @@ func (b *bench) startServer(ctx context.Context, server Server) (*runningServer,
 	if err != nil {
 		return nil, fmt.Errorf("find the binary of server %s: %w", server, err)
 	}
-	running, err := b.getCluster(ctx, binary)
+	running, err := b.getCluster(ctx, clusterKey{binary, measured.Protocol == ProtocolFrames})
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +67,7 @@ func (b *bench) startServer(ctx context.Context, server Server) (*runningServer,
 	if err != nil {
 		return nil, err
 	}
+	settings.ServesWebRTC = measured.Protocol == ProtocolWebRTC
 	arguments, err := prepareCommand(server, binary, node, settings)
 	if err != nil {
 		return nil, err
