@@ -79,6 +79,8 @@ type Viewer struct {
 	reportedEdge string
 	// isInOutage withholds video from an outage of the last mile until audio plays again.
 	isInOutage bool
+	// The origin has announced a handover that ends by handoverEnd.
+	handoverEnd time.Duration
 	// audioDrift is the error that DisableAudioClock has accumulated.
 	audioDrift time.Duration
 	// showEnded is true once no further part will arrive.
@@ -185,7 +187,10 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	now := v.readClock()
 	change(now)
 	v.hedger.ObservePause(now, now-v.checkTime, time.Duration(v.readTime.Load()))
-	v.buffer.Pacer.KeepsReserve = v.ladder.NeedsReserve(now) || v.lacksAllVideo()
+	v.buffer.Pacer.Reserve = v.findReserve(now)
+	if v.liveTime > 0 && now >= v.liveTime {
+		v.buffer.IsLive, v.liveTime = true, 0
+	}
 	v.buffer.Advance(now)
 	if v.buffer.HasStarted() {
 		v.ladder.StartPlayout()
@@ -216,6 +221,18 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	if next < v.checkTime || next-v.checkTime > time.Millisecond || v.checkTime <= now {
 		v.checkTime = next
 		v.timer.Reset(next - now)
+	}
+}
+
+// findReserve returns the buffer for the longest pause that the viewer foresees.
+func (v *Viewer) findReserve(now time.Duration) time.Duration {
+	switch reserve := v.ladder.FindReserve(now); {
+	case v.lacksAllVideo():
+		return ladder.StepDownReserve
+	case now < v.handoverEnd:
+		return max(reserve, ladder.HandoverReserve)
+	default:
+		return reserve
 	}
 }
 

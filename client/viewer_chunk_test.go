@@ -153,6 +153,9 @@ func TestViewerPlaysChunks(t *testing.T) {
 		assertGapAtMost(t, 0, v.video)
 		assert.True(t, v.isConsecutive(media.TrackAudio) && v.isConsecutive(media.TrackVideo0))
 		assert.Greater(t, len(v.eventIDs), 5)
+		for _, played := range v.audio[len(v.audio)/2:] {
+			require.InDelta(t, 300, v.measureDelay(played).Milliseconds(), 40)
+		}
 	})
 }
 

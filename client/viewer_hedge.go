@@ -29,6 +29,10 @@ func isServingAudio(stream *viewerStream) bool { return stream.role == roleActiv
 func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status push.Status) {
 	if v.route.acceptTime = now; isHedge(stream) && !stream.answered {
 		v.hedger.ObserveAnswer(now, status.Isolated)
+		if stream.wasAhead && v.selectVideo() != noVideo {
+			// The audio takes two more round trips over LL-HLS, in which the video's connection can open.
+			v.goroutines.Go(func() { v.requester.dialSpare(v.ctx, stream.edge.URL) })
+		}
 	}
 	if v.isInOutage && !stream.answered && !status.Degraded {
 		stream.role = roleActive
@@ -90,7 +94,8 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 		return
 	}
 	reception := failover.Reception{
-		Missing: now - v.timelyAudioTime, Silence: serving.measureSilence(now), EdgeSilence: now, LinkSilence: now - time.Duration(v.readTime.Load()),
+		Missing: now - v.timelyAudioTime, Buffered: v.bufferedAudio,
+		Silence: serving.measureSilence(now), EdgeSilence: now, LinkSilence: now - time.Duration(v.readTime.Load()),
 		IsConstrained: v.ladder.IsConstrained(now), IsIsolated: serving.isolated,
 	}
 	if reception.Silence >= outageTimeout || !serving.answered && reception.Silence >= answerTimeout {

@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/client/internal/scan"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playback/eventqueue"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -188,6 +189,9 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 		r.handlePlaylist(now, playlist.Text)
 		if gap.Cause != "" {
 			r.viewer.reportGap(gap)
+		}
+		if response.IsHandoverDue {
+			r.viewer.handoverEnd = now + ladder.HandoverMemory
 		}
 		if response.IsWithdrawn && r.viewer.available.Contains(r.track) {
 			r.viewer.available = r.viewer.available.Without(r.track)

@@ -118,7 +118,7 @@ func TestAudioAndVideoStayAlignedForEightHours(t *testing.T) {
 		rejoinCount = 30
 	}
 	show := &longShow{t: t, start: time.Unix(1_800_000_000, 0), rung: playout.Hold}
-	show.buffer = playout.New(show, ladder.DefaultMinDelay)
+	show.buffer = playout.New(show, 720*time.Millisecond)
 	show.buffer.IsLive = true
 	source, err := synthetic.NewSource(synthetic.Options{
 		Channel: "show", VideoBitrates: []int{20_000}, AudioBitrate: 16_000, SampleRate: 44100, AudioClockErrorPPM: 150, StartTime: show.start,

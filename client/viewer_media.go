@@ -18,6 +18,8 @@ const (
 	minLiveIdle = 30 * time.Millisecond
 	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
 	minChunkIdle = 8 * time.Millisecond
+	// At an edge that was cold, chunks follow the first live part within firstChunkWait.
+	firstChunkWait = 15 * time.Millisecond
 	// Video is continuous if it resumes within maxVideoHole, since the duration of a chunk is a prediction.
 	maxVideoHole = 100 * time.Millisecond
 	// maxLiveParts is the most by which live video trails the audio, and
@@ -46,6 +48,9 @@ type viewerPosition struct {
 	// audioChunk and videoChunk are the latest chunks that play, and videoEnd ends all video of videoTrack.
 	audioChunk, videoChunk chunkPosition
 	videoEnd               playout.Point
+	// hasChunks is true once any has arrived. Until then, a join may start at liveTime, unless that is 0.
+	hasChunks bool
+	liveTime  time.Duration
 	// reported is what the trace has received of each track.
 	reported [media.TrackCount]reportedMedia
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
@@ -54,6 +59,8 @@ type viewerPosition struct {
 	// without a failover.SilenceTimeout since audioResumeTime.
 	lastAudio                            playout.Part
 	audioTime, audioAge, audioResumeTime time.Duration
+	// bufferedAudio had not played at audioTime.
+	bufferedAudio time.Duration
 	// timelyAudioTime is audioTime without the parts that were late at a degraded edge.
 	timelyAudioTime time.Duration
 	// discontinuitySequence is that of lastAudio, over LL-HLS.
@@ -195,8 +202,14 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		stream.audioAge = now - span.Captured
 	}
 	v.observeAudio(now, stream, isNewIndex || isNewMedia, stream.degraded && stream.audioAge > ladder.MaxTarget)
+	if stream.isLive {
+		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo || v.isInOutage
+	}
+	// The audio of a join waits behind the video's backlog. Only a slow link starts to play before that has arrived.
+	isSlowJoin := v.ladder.IsConstrained(now) && !v.buffer.HasStarted() && part.Index >= v.joinIndex
+	isTypical := stream.isLive && (v.buffer.IsLive || v.buffer.HasStarted()) || isSlowJoin
 	// The buffer must suit the serving edge before the stream that it replaces closes.
-	if stream.isLive && (isNewMedia || part.Data != nil && stream.role == roleActive) {
+	if isTypical && (isNewMedia || part.Data != nil && stream.role == roleActive) {
 		v.buffer.Pacer.ObserveArrival(now, stream.audioAge)
 	}
 	if isNewIndex {
@@ -209,15 +222,13 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		v.audioResumeTime = now
 	}
 	v.lastAudio, v.audioTime, v.audioAge = span, now, stream.audioAge
-	if stream.isLive {
-		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo || v.isInOutage
-	}
 	if part.isChunk {
 		v.audioChunk = chunkPosition{part.after, part.Index}
 	} else {
 		v.ladder.ObserveAudio(part.byteCount, part.duration)
 	}
 	v.buffer.AddAudio(now, span)
+	v.bufferedAudio = max(v.buffer.Delay()-v.audioAge, 0) + span.End - span.Start
 	if v.options.DisableAudioClock && v.buffer.Rung() == ladder.AudioOnly {
 		const countedDuration = 9 * media.AudioFrameSamples * time.Second / 48000
 		v.audioDrift += (span.End - span.Start) * (ladder.PartDuration - countedDuration) / ladder.PartDuration
@@ -253,7 +264,11 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	stream.isLive = stream.isLive || stream.hasVideoPart && part.followsIdle() && isRecent
 	stream.hasVideoPart, stream.messageTime, v.route.videoFailureCount = true, now, 0
 	if isSwitch {
-		v.videoTrack, v.nextVideo, v.videoChunk, v.videoEnd = part.Track, part.Index, chunkPosition{}, playout.Point{}
+		// After a step down, the frames that the viewer has of the higher rendition are decoded but not shown.
+		if part.Track < v.videoTrack || !v.buffer.HasStarted() {
+			v.videoEnd = playout.Point{}
+		}
+		v.videoTrack, v.nextVideo, v.videoChunk = part.Track, part.Index, chunkPosition{}
 		for _, other := range v.streams {
 			other.isDecoded = false
 		}
@@ -286,7 +301,11 @@ func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *rece
 		v.nextVideo = max(v.nextVideo, part.Index)
 	}
 	span := part.timing
-	if part.isEnd || !span.TrimBefore(v.videoEnd) {
+	isNew := !part.isEnd && span.TrimBefore(v.videoEnd)
+	if isNew || !part.isEnd && stream.role == roleActive && span.EndPoint().Sub(v.videoEnd) > -maxLiveParts*ladder.PartDuration {
+		v.observeVideoArrival(now, stream, span, part.isChunk)
+	}
+	if !isNew {
 		return
 	}
 	if v.videoEnd, v.videoTime = span.EndPoint(), now; part.isChunk {
@@ -303,13 +322,35 @@ func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *rece
 		v.lastAudio, v.audioTime = clock, now
 		v.buffer.AddAudio(now, clock)
 	}
-	if stream.isLive && v.lastAudio.End > 0 && media.GenerationOf(part.Index) == media.GenerationOf(v.lastAudio.Index) {
-		v.buffer.Pacer.ObserveArrival(now, now-v.lastAudio.Captured-(span.Start-v.lastAudio.Start))
-		v.buffer.IsLive = true
-	}
 	offset := v.reorderDelay + v.audioDrift
 	span.Start, span.End = span.Start+offset, span.End+offset
 	v.buffer.AddVideo(now, span)
+}
+
+func (v *Viewer) observeVideoArrival(now time.Duration, stream *viewerStream, span playout.Part, isChunk bool) {
+	if v.lastAudio.End == 0 || media.GenerationOf(span.Index) != media.GenerationOf(v.lastAudio.Index) {
+		return
+	}
+	if stream.videoAge = now - v.lastAudio.Captured - (span.Start - v.lastAudio.Start); !stream.isLive {
+		return
+	}
+	if v.buffer.Pacer.ObserveArrival(now, stream.videoAge); !v.buffer.IsLive && now-v.audioTime < minLiveIdle {
+		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
+	}
+	if isChunk || stream.isWhole {
+		v.buffer.IsLive = true
+	} else if v.liveTime == 0 {
+		v.liveTime = now + firstChunkWait
+	}
+}
+
+// observeFirstChunk forgets the ages of the whole parts with which a join begins.
+func (v *Viewer) observeFirstChunk() {
+	v.hasChunks, v.liveTime, v.buffer.IsLive = true, 0, false
+	v.buffer.Pacer.Restart()
+	for _, stream := range v.streams {
+		stream.isLive = false
+	}
 }
 
 // observeVideoTransfer passes a complete part to the ladder, and abandons stream if it is too slow.

@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/client/internal/httpconn"
 	"github.com/sobel-market/livedge/client/internal/scan"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -54,7 +55,7 @@ func (r *pushReader) readMessage() error {
 		r.stream.meter.begin()
 	}
 	return readBody(r.body, size, func(body []byte) error {
-		if messageType == push.TypeEntry && !r.stream.audio {
+		if messageType == push.TypeEntry && !r.stream.audio || messageType == push.TypePadding {
 			return nil
 		}
 		if messageType == push.TypeChunk {
@@ -95,7 +96,7 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Gap:
 		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
 	case push.Switch:
-		viewer.update(stream, func(now time.Duration) { viewer.handleSwitch(now, stream, message.Track) })
+		viewer.update(stream, func(now time.Duration) { viewer.handleSwitch(now, stream, message) })
 	case push.Move:
 		viewer.update(stream, func(time.Duration) { viewer.handleMove(stream, message) })
 	case push.End:
@@ -122,11 +123,15 @@ func (r *pushReader) handleEntry(now time.Duration) {
 		trace(stream.edge.URL, entry)
 	}
 	stream.hasFrameNumbers = stream.hasFrameNumbers || entry.Session != 0 && stream.request.AllowsChunks
+	viewer.checkAdaptation(now, stream)
 	stream.nextEntry = max(stream.nextEntry, entry.Index+1)
 	captured := viewer.clock.ToLocal(entry.CaptureTime)
 	if entry.Index >= viewer.nextEntry {
 		viewer.nextEntry = entry.Index + 1
 		viewer.observeEntryEvents(now, stream, entry)
+		if entry.IsHandoverDue {
+			viewer.handoverEnd = now + ladder.HandoverMemory
+		}
 		if len(entry.Configs) > 0 {
 			viewer.bitrates = [media.TrackCount]int{}
 			for _, config := range entry.Configs {
@@ -165,7 +170,10 @@ func (r *pushReader) handleChunk(chunk push.Chunk) error {
 		part.compositionOffset = media.TicksToDuration(fragment.CompositionOffset, media.VideoTimescale)
 	}
 	viewer.update(stream, func(now time.Duration) {
-		stream.hasFrameNumbers = true
+		if stream.hasFrameNumbers = true; !viewer.hasChunks {
+			viewer.observeFirstChunk()
+			part.idle = 0 // The chunks since the last entry come at once.
+		}
 		if part.timing.Captured = viewer.clock.ToLocal(chunk.CaptureTime); chunk.Track == media.TrackAudio {
 			viewer.handleAudio(now, stream, &part)
 		} else {
@@ -181,8 +189,8 @@ func (r *pushReader) handlePart(message push.Part) error {
 	if part.isEnd {
 		part.Data = nil
 	}
-	if part.isEnd && message.Track == media.TrackAudio && stream.video != noVideo {
-		part.transfer = stream.meter.suspend(0) // The video's part ends the measurement.
+	if message.Track == media.TrackAudio && stream.video != noVideo && (part.isEnd || stream.meter.isSuspended) {
+		part.transfer = stream.meter.suspend(len(message.Data)) // The video's part ends the measurement.
 	} else {
 		part.transfer = stream.meter.finish(len(message.Data))
 	}

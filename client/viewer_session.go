@@ -59,7 +59,7 @@ func (v *Viewer) start(ctx context.Context) error {
 	v.route.joinEdge, v.route.returnTimer = session.Edge, failover.NewReturnTimer(rand.Float64())
 	v.events.ObserveWait(session.waitTime)
 	v.observeClockSample(session)
-	if v.clock.RoundTrip() >= slowRoundTrip {
+	if v.clock.RoundTrip() >= slowRoundTrip && (!session.Adapts || v.options.Protocol == ProtocolHLS) {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })
 	}
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
@@ -85,6 +85,7 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 		v.route.alternates = session.Alternates
 	}
 	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
+	v.ladder.SetEdgeAdapts(session.Adapts && v.options.Protocol != ProtocolHLS)
 	v.applyTracks(now, session)
 	v.setDegraded(session.State == push.StateDegraded)
 }
@@ -138,7 +139,7 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 		}
 		v.goroutines.Go(func() { v.refreshSession(conn, edgeURL, target) })
 	}
-	if v.ladder.IsConstrained(now) && v.ladder.Rendition() < v.ladder.Lowest() && v.selectVideo() != noVideo &&
+	if v.ladder.IsConstrained(now) && !v.ladder.IsDelegated(now) && v.ladder.Rendition() < v.ladder.Lowest() && v.selectVideo() != noVideo &&
 		(v.spareTime == 0 || now-v.spareTime > maxIdleDuration-time.Second) {
 		v.spareTime = now
 		v.goroutines.Go(func() { v.requester.dialSpare(v.ctx, edgeURL) })

@@ -18,6 +18,8 @@ const (
 	noVideo = media.TrackIndex
 	// maxRetiredDuration closes a stream whose replacement does not catch up.
 	maxRetiredDuration = 5 * time.Second
+	// minReplacementMargin is the buffer at which a slower stream can replace a faster one.
+	minReplacementMargin = 50 * time.Millisecond
 )
 
 // streamRole says why a stream is open. Streams overlap, and the first copy of a
@@ -39,6 +41,8 @@ type streamTracks struct {
 	video Track
 	// isWhole excludes chunks.
 	isWhole bool
+	// maxVideo, unless 0, is the highest track that the edge may select in place of video.
+	maxVideo Track
 }
 
 // viewerStream is one connection: a push response, or one track of LL-HLS.
@@ -70,8 +74,10 @@ type viewerStream struct {
 	// ends has the end of each track's latest media on this stream, and videoChunk is its last chunk of video.
 	ends       [media.TrackCount]playout.Point
 	videoChunk chunkPosition
-	// audioAge is that of the first sample of the latest audio when it arrived.
-	audioAge time.Duration
+	// audioAge and videoAge are those of the first sample of the latest part or chunk when it arrived.
+	audioAge, videoAge time.Duration
+	// hasSwitch is true once the edge has named a video track.
+	hasSwitch bool
 	// hasFrameNumbers is true if the edge numbers frames, and so omits those that the request names.
 	hasFrameNumbers bool
 	// isDecoded is true while the viewer plays the stream's video.
@@ -112,10 +118,21 @@ func (v *Viewer) selectAudioTracks() streamTracks {
 	return streamTracks{audio: true, isWhole: !v.acceptsChunks() || hasLeftVideo && v.audioChunk.End != 0}
 }
 
-// hasCaughtUp reports whether stream alone delivers audio in time.
-func (v *Viewer) hasCaughtUp(stream *viewerStream) bool {
-	return stream.nextAudio >= v.nextAudio &&
-		(stream.ends[media.TrackAudio].Sub(v.lastAudio.EndPoint()) >= 0 || v.lastAudio.Track != media.TrackAudio || stream.audioAge < v.buffer.Delay())
+// hasTimelyAudio reports whether stream alone delivers audio in time.
+func (v *Viewer) hasTimelyAudio(stream *viewerStream) bool {
+	isLevel := stream.ends[media.TrackAudio].Sub(v.lastAudio.EndPoint()) >= 0 || v.lastAudio.Track != media.TrackAudio
+	return stream.nextAudio >= v.nextAudio && isLevel || stream.nextAudio+1 >= v.nextAudio && v.isTimely(stream, stream.audioAge)
+}
+
+// hasTimelyVideo reports whether stream alone delivers the video that plays in time.
+func (v *Viewer) hasTimelyVideo(stream *viewerStream) bool {
+	isLevel := stream.ends[stream.video].Sub(v.videoEnd) >= 0 || v.videoChunk.End == 0
+	return v.videoTrack == stream.video && (stream.nextVideo >= v.nextVideo && isLevel || stream.nextVideo+1 >= v.nextVideo && v.isTimely(stream, stream.videoAge))
+}
+
+// isTimely reports whether the buffer has grown to cover media of stream that arrives at age.
+func (v *Viewer) isTimely(stream *viewerStream, age time.Duration) bool {
+	return stream.isLive && age > 0 && age+minReplacementMargin <= v.buffer.Delay() && v.buffer.Pacer.OverdueAge() > age
 }
 
 // streamSet has a viewer's open streams.
@@ -146,7 +163,9 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 	}
 	audio := v.selectAudioTracks()
 	required := []streamTracks{{video: video, isWhole: !v.acceptsChunks()}, audio}
-	if video == noVideo {
+	if v.ladder.IsDelegated(now) && !v.isInOutage {
+		required = []streamTracks{{audio: true, video: video, isWhole: !v.acceptsChunks(), maxVideo: media.VideoTrack(v.ladder.Highest())}}
+	} else if video == noVideo {
 		required = []streamTracks{audio}
 	} else if v.options.Protocol == ProtocolPushSingle {
 		required = []streamTracks{{audio: true, video: video, isWhole: audio.isWhole}}
@@ -163,8 +182,8 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 			stream = v.resumeStream(now, tracks)
 		}
 		if stream != nil {
-			hasAudio = hasAudio || tracks.audio && v.hasCaughtUp(stream)
-			hasVideo = hasVideo || tracks.video != noVideo && v.videoTrack == video && stream.nextVideo >= v.nextVideo
+			hasAudio = hasAudio || tracks.audio && v.hasTimelyAudio(stream)
+			hasVideo = hasVideo || tracks.video != noVideo && v.hasTimelyVideo(stream)
 		}
 	}
 	v.streams.close(func(stream *viewerStream) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playback/ladder"
+	"github.com/sobel-market/livedge/internal/playback/playout"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -57,7 +58,7 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	selected, incomplete := v.selectVideo(), max(stream.nextVideo, stream.request.VideoFrom)
 	next := stream.videoChunk.findNext(incomplete)
 	switch {
-	case stream.closed || selected != noVideo && stream.video > selected && (v.buffer.HasStarted() || stream.isInterim):
+	case stream.closed || v.isDelegated(now, stream) || selected != noVideo && stream.video > selected && (v.buffer.HasStarted() || stream.isInterim):
 		return
 	case stream.video == selected:
 		if v.newPlanner(now).KeepsLateStream(int64(next), v.measureSpeed(selected), stream.lateCount) {
@@ -72,7 +73,7 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	v.streams.close(func(other *viewerStream) bool { return other.video == stream.video })
 	if !v.buffer.HasStarted() {
 		v.buffer.RestartJoin()
-		v.videoTrack = noVideo
+		v.videoTrack, v.liveTime = noVideo, 0
 	}
 }
 
@@ -92,18 +93,55 @@ func (v *Viewer) observeBacklog(now time.Duration, stream *viewerStream, lag tim
 	v.abandonLateVideo(now, stream)
 }
 
-// handleSwitch follows the edge, which continues stream on track. A stream that the ladder has left ends there.
-func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, track Track) {
-	if stream.role == roleActive && stream.video == v.selectVideo() && track.IsVideo() && v.ladder.Follow(now, track.Rendition()) {
-		stream.video = track
-	} else {
+// isDelegated reports whether the edge selects the video of stream.
+func (v *Viewer) isDelegated(now time.Duration, stream *viewerStream) bool {
+	return stream.maxVideo != 0 && v.ladder.IsDelegated(now)
+}
+
+// handleSwitch follows the edge, which continues stream on another track. A stream that the ladder has left ends there.
+func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message push.Switch) {
+	track, rendition := noVideo, ladder.AudioOnly
+	if message.Track.IsVideo() {
+		track, rendition = message.Track, message.Track.Rendition()
+	}
+	isFollowed := stream.role == roleActive && stream.video == v.selectVideo() && (track != noVideo || stream.maxVideo != 0) && v.ladder.Follow(now, rendition)
+	// A stream that is being replaced still has the audio.
+	if !isFollowed && (stream.maxVideo == 0 || stream.role == roleActive) {
 		v.streams.close(func(other *viewerStream) bool { return other == stream })
+		return
+	}
+	previous, next := stream.video, max(stream.nextVideo, stream.request.VideoFrom)
+	if stream.video, stream.hasSwitch = track, true; stream.maxVideo == 0 || track == previous && message.Index == next {
+		return
+	}
+	if previous != noVideo && stream.hasVideoPart && (track == noVideo || message.Index > next) {
+		v.reportGap(ViewerGap{Track: previous, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep, FromEdge: true})
+	}
+	if track != noVideo {
+		stream.request.VideoFrom, stream.request.AlignToKeyframe = message.Index, true
+		stream.nextVideo, stream.videoChunk, stream.isDecoded, stream.ends[track] = 0, chunkPosition{}, false, playout.Point{}
+		v.abandonReportedVideo(track, message.Index)
+	}
+}
+
+// checkAdaptation stops waiting for an edge that ignores the request to select the rendition.
+func (v *Viewer) checkAdaptation(now time.Duration, stream *viewerStream) {
+	if stream.maxVideo != 0 && stream.role == roleActive && !stream.hasSwitch && (stream.hasVideoPart || now-stream.roleTime > answerTimeout) {
+		v.ladder.SetEdgeAdapts(false)
+	}
+}
+
+// abandonReportedVideo signals that the parts of track from the index from on, which were not decodable, arrive again.
+func (v *Viewer) abandonReportedVideo(track Track, from uint64) {
+	if next := v.reported[track].findNext(); from < next {
+		v.reportGap(ViewerGap{Track: track, From: from, To: next - 1, Cause: ViewerGapLadderStep})
+		v.reported[track].removeFrom(from)
 	}
 }
 
 // buildRequest returns the request that continues tracks from the viewer's position.
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
-	request := push.Request{Resume: true, From: v.nextAudio, AllowsChunks: !tracks.isWhole}
+	request := push.Request{Resume: true, From: v.nextAudio, AllowsChunks: !tracks.isWhole, MaxRendition: tracks.maxVideo}
 	if tracks.audio {
 		if request.AllowsChunks {
 			request.AudioAfter = v.audioChunk.findResumePosition(request.From)
@@ -140,10 +178,8 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 	v.ladder.ObserveRequest()
 	request.VideoFrom = uint64(max(from, int64(media.FirstIndex(media.GenerationOf(v.keyframeIndex)))))
 	request.IsVideoFromZero = request.VideoFrom == 0
-	if next := v.reported[track].findNext(); request.VideoFrom < next && needsKeyframe {
-		// These parts arrived but were not decodable then, and are requested again.
-		v.reportGap(ViewerGap{Track: track, From: request.VideoFrom, To: next - 1, Cause: ViewerGapLadderStep})
-		v.reported[track].removeFrom(request.VideoFrom)
+	if needsKeyframe {
+		v.abandonReportedVideo(track, request.VideoFrom)
 	}
 	return request
 }

@@ -74,8 +74,8 @@ type ViewerOptions struct {
 	// MaxBitrate, unless 0, excludes the renditions that exceed it in bit/s, audio
 	// included. The lowest rendition is never excluded.
 	MaxBitrate int
-	// MinDelay is the lowest playout target, from capture. The default is 720 ms,
-	// or half of the channel's budget if that is less.
+	// MinDelay is the lowest playout target, from capture. By default the
+	// target follows the path alone.
 	MinDelay time.Duration
 	// AcceptSteering lets a healthy edge redirect the join to a site that already
 	// carries the channel, which saves backhaul for channels with few viewers.

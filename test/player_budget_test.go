@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/sobel-market/livedge/internal/playback/ladder"
 )
 
 func TestPlayerFollowsATightBudget(t *testing.T) {
@@ -24,8 +22,8 @@ func TestPlayerFollowsATightBudget(t *testing.T) {
 
 	viewer, _ := watchAudio(t, edgeURL, "show")
 	waitUntil(t, 30*time.Second, func() error {
-		if status := viewer.Status(); status.Delay == 0 || status.TargetDelay >= ladder.DefaultMinDelay {
-			return fmt.Errorf("delay is %s and its target %s, expected a target under %s", status.Delay, status.TargetDelay, ladder.DefaultMinDelay)
+		if status := viewer.Status(); status.Delay == 0 || status.TargetDelay >= budget*time.Millisecond {
+			return fmt.Errorf("delay is %s and its target %s, expected a target under %d ms", status.Delay, status.TargetDelay, budget)
 		}
 		return nil
 	})

@@ -3,7 +3,8 @@
 
 export const SILENCE_TIMEOUT = 460;
 const CONGESTED_TIMEOUT = 800;
-const ORIGIN_TIMEOUT = 1400;
+const ORIGIN_TIMEOUT = 1000;
+const MAX_BUFFERED = 400;
 const ORIGIN_SPREAD = 400;
 const MAX_HEDGES = 3;
 const MIN_INTERVAL = 300;
@@ -30,6 +31,8 @@ export type HedgeTarget = "" | "serving_edge" | "alternate" | "other_site";
 export interface Reception {
   /** The time since the last new audio part. */
   missing: number;
+  /** The audio that had not played when the last arrived. */
+  buffered: number;
   /** The time since the last byte of the serving edge's audio stream, of any of its streams, and of any edge. */
   silence: number;
   edgeSilence: number;
@@ -54,8 +57,8 @@ export class Hedger {
     const { missing, silence, hedgeCount } = reception;
     if (missing < SILENCE_TIMEOUT || now < this.#nextTime || this.isInGrace(now) || hedgeCount >= MAX_HEDGES) return "";
     if (this.isInBackoff(now) && missing < BACKOFF_TIMEOUT) return "";
-    if (silence < SILENCE_TIMEOUT)
-      return reception.isIsolated || missing >= ORIGIN_TIMEOUT + this.spread * ORIGIN_SPREAD ? "other_site" : "";
+    const originTimeout = ORIGIN_TIMEOUT + Math.min(reception.buffered, MAX_BUFFERED) + this.spread * ORIGIN_SPREAD;
+    if (silence < SILENCE_TIMEOUT) return reception.isIsolated || missing >= originTimeout ? "other_site" : "";
     if (hedgeCount > 0) return "alternate";
     const isCongested = reception.isConstrained || reception.linkSilence < SILENCE_TIMEOUT / 2;
     if (isCongested && silence < CONGESTED_TIMEOUT) return "";

@@ -150,6 +150,7 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
     meter.readTime = performance.now();
     sink.onListed(last);
     sink.onState({ degraded: response.headers.get("Livedge-State") === "degraded" });
+    if (response.headers.has("Livedge-Handover")) sink.onHandoverDue();
     if (video && response.headers.has("Livedge-Withdrawn")) sink.onWithdrawn();
     const moveUrl = response.headers.get("Livedge-Move");
     if (moveUrl) sink.onMove(moveUrl);

@@ -16,6 +16,12 @@ const CATCH_UP_RATIO = 1.5;
 const CONSTRAINT_RATIO = 3;
 const CONSTRAINT_MEMORY = 20_000;
 const RESERVE_MEMORY = 1500;
+/** The reserve for a step down that the player decides. */
+export const STEP_DOWN_RESERVE = 450;
+const EDGE_STEP_DOWN_RESERVE = 150;
+const MAX_EDGE_OVERLOAD = 600;
+const MIN_OWN_DURATION = 15_000;
+const MAX_OWN_DURATION = 480_000;
 const MIN_DWELL = 2000;
 const MAX_DWELL = 32_000;
 const FAILURE_WINDOW = 8000;
@@ -57,6 +63,11 @@ function findLowerMedian(rates: number[]): number | undefined {
 export class Ladder {
   /** The rendition to request, or AUDIO_ONLY. */
   rendition = AUDIO_ONLY;
+  /** Whether the serving edge can select the rendition. */
+  edgeAdapts = false;
+  #delegationTime = -Infinity;
+  #overloadTime: number | undefined;
+  #ownDuration = MIN_OWN_DURATION;
   #renditions: Rendition[] = [];
   /** The rates of recent transfers, newest first. */
   #samples: number[] = [];
@@ -100,8 +111,37 @@ export class Ladder {
     return now - this.#constrainedTime < CONSTRAINT_MEMORY;
   }
 
-  needsReserve(now: number): boolean {
-    return now - this.#constrainedTime < RESERVE_MEMORY || (this.rendition === AUDIO_ONLY && this.isConstrained(now));
+  /** Returns the buffer that covers a step down while the link is constrained, and otherwise 0. */
+  findReserve(now: number): number {
+    if (this.rendition === AUDIO_ONLY && this.isConstrained(now)) return STEP_DOWN_RESERVE;
+    if (now - this.#constrainedTime >= RESERVE_MEMORY) return 0;
+    return this.isDelegated(now) ? EDGE_STEP_DOWN_RESERVE : STEP_DOWN_RESERVE;
+  }
+
+  /**
+   * Reports whether the edge selects the rendition. The caller then requests audio and video in one
+   * response, up to highest, and passes each switch to follow. The ladder only checks that video keeps up.
+   */
+  isDelegated(now: number): boolean {
+    return this.edgeAdapts && now >= this.#delegationTime && this.#findLowest(false) !== AUDIO_ONLY;
+  }
+
+  /** The highest rendition that maxBitrate allows. */
+  get highest(): number {
+    return this.maxBitrate > 0
+      ? Math.max(
+          this.#renditions.findIndex(({ bitrate }) => bitrate > 0),
+          0,
+        )
+      : 0;
+  }
+
+  /** Records that the edge continues with rendition or AUDIO_ONLY, and reports whether the ladder has that rung. */
+  follow(now: number, rendition: number): boolean {
+    if (rendition !== AUDIO_ONLY && this.#getBitrate(rendition) === 0) return false;
+    [this.rendition, this.#lastSwitch, this.#overloadTime] = [rendition, now, undefined];
+    if (rendition !== AUDIO_ONLY) this.#lastVideo = rendition;
+    return true;
   }
 
   /** Replaces the renditions, and leaves the current one if it is unavailable. */
@@ -112,6 +152,7 @@ export class Ladder {
       index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) ? { bitrate: 0, available: false } : rendition,
     );
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
+    if (this.isDelegated(now) && this.#getBitrate(this.rendition) > 0) return;
     let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
     if (selected === AUDIO_ONLY) selected = this.lowest;
     if (hadVideo) this.#switchTo(now, selected);
@@ -123,7 +164,8 @@ export class Ladder {
     if (this.rendition === AUDIO_ONLY) return;
     this.#slowSince = undefined;
     this.#samples = [computeRate(transfer), ...this.#samples.slice(0, SLOW_SAMPLE_COUNT - 1)];
-    if (this.#correctJoin(now) || this.#samples.length < FAST_SAMPLE_COUNT) return;
+    const isDelegated = this.isDelegated(now);
+    if ((!isDelegated && this.#correctJoin(now)) || this.#samples.length < FAST_SAMPLE_COUNT) return;
     const [fast, slow] = [this.#estimateRate(FAST_SAMPLE_COUNT), this.#estimateRate(SLOW_SAMPLE_COUNT)];
     const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
     if (Math.max(fast, slow) < spareRate) this.#constrainedTime = now;
@@ -132,6 +174,8 @@ export class Ladder {
       if (this.rendition < this.lowest || slow < SLOW_RATIO * this.#getBitrate(this.rendition)) this.#stepDown(now, fast);
       return;
     }
+    this.#overloadTime = undefined;
+    if (isDelegated) return;
     const credit = now - this.#creditTime;
     const hasCredit = credit >= SWITCH_COST || Math.min(fast, slow) >= spareRate;
     const headroom = credit < 2 * SWITCH_COST ? SAFE_HEADROOM : UP_HEADROOM;
@@ -153,16 +197,13 @@ export class Ladder {
     if (this.rendition === AUDIO_ONLY) return false;
     const [rate, bitrate] = [computeRate(transfer), this.#getBitrate(this.rendition)];
     const isLowest = this.rendition >= this.lowest;
-    if (lag >= MAX_VIDEO_LAG && rate < (isLowest ? SLOW_RATIO : CATCH_UP_RATIO) * bitrate) {
-      this.#stepDown(now, this.#estimateRate(FAST_SAMPLE_COUNT));
-      return true;
-    }
+    if (lag >= MAX_VIDEO_LAG && rate < (isLowest ? SLOW_RATIO : CATCH_UP_RATIO) * bitrate)
+      return this.#stepDown(now, this.#estimateRate(FAST_SAMPLE_COUNT));
     const minRatio = isLowest ? LOWEST_SLOW_RATIO : this.#isJoining(now) ? 1 : SLOW_RATIO;
     const isSlow = transfer.duration >= MIN_BACKLOG_DURATION && rate < minRatio * bitrate;
     this.#slowSince = isSlow ? (this.#slowSince ?? now) : undefined;
     if (!isSlow || (rate >= COLLAPSE_RATIO * bitrate && now - (this.#slowSince ?? now) < CONFIRMATION_TIME)) return false;
-    this.#stepDown(now, rate);
-    return true;
+    return this.#stepDown(now, rate);
   }
 
   /** Records that a keyframe did not reach the edge in time. Returns true after a step down. */
@@ -182,6 +223,7 @@ export class Ladder {
   /** Returns true if the caller should now fetch a recent part of the lowest rendition. */
   startProbe(now: number): boolean {
     if (this.rendition !== AUDIO_ONLY || now < this.#nextProbe || this.#findLowest(true) === AUDIO_ONLY) return false;
+    if (this.isDelegated(now)) return false;
     if (this.#audioRates.length < FAST_SAMPLE_COUNT || Math.max(...this.#audioRates) < this.#getBitrate(this.lowest))
       return false;
     if (now - this.#lastSwitch < RESERVE_TIME && (findLowerMedian(this.#audioRates) ?? 0) < this.#getBitrate(this.lowest))
@@ -217,7 +259,15 @@ export class Ladder {
     return true;
   }
 
-  #stepDown(now: number, bandwidth: number): void {
+  /** Returns false while the edge has time to step down. */
+  #stepDown(now: number, bandwidth: number): boolean {
+    if (this.isDelegated(now)) {
+      this.#overloadTime ??= now;
+      this.#constrainedTime = now;
+      if (now - this.#overloadTime < MAX_EDGE_OVERLOAD) return false;
+      [this.#delegationTime, this.#overloadTime] = [now + this.#ownDuration, undefined];
+      this.#ownDuration = Math.min(2 * this.#ownDuration, MAX_OWN_DURATION);
+    }
     let selected = AUDIO_ONLY;
     for (let index = this.rendition + 1; index < this.#renditions.length; index++) {
       if (this.#isAvailable(index) && bandwidth >= SLOW_RATIO * this.#getBitrate(index)) {
@@ -237,6 +287,7 @@ export class Ladder {
     this.#resetSamples(bandwidth);
     this.#audioRates = [];
     this.#switchTo(now, selected);
+    return true;
   }
 
   #switchTo(now: number, rendition: number): void {

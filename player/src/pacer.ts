@@ -1,80 +1,93 @@
 // The playout target and rate. internal/playback/ladder/pacer.go is the same state machine
 // and explains each constant; both pass internal/playback/ladder/testdata. Times are in ms.
 
-const DEFAULT_MIN_DELAY = 720;
 /** The delay above which a player skips to its target, if it has newer audio. */
 export const MAX_DELAY = 1800;
+/** The reserve for the pause in which an origin moves, and how long it lasts after an entry that announces that. */
+export const HANDOVER_RESERVE = 270;
+export const HANDOVER_MEMORY = 3000;
 
 const MAX_BUDGET = 1500;
 const BUDGET_MARGIN = 120;
 export const MAX_TARGET = MAX_BUDGET - BUDGET_MARGIN;
-const ARRIVAL_MARGIN = 100;
-const REROUTE_MARGIN = 280;
-const MAX_REROUTE_TARGET = 930;
+const ARRIVAL_MARGIN = 50;
+const OVERDUE_MARGIN = 15;
 const PERIOD_DURATION = 400;
 const PERIOD_COUNT = 10;
 const IGNORED_COUNT = 2;
+const DECAY_DIVISOR = 100;
+const RELEASE_MARGIN = 30;
 /** The excess delay at which catch-up starts. With the Go viewer's 15 ms, Chromium starts one every few seconds and drops frames. */
-const TOLERANCE = 50;
+const TOLERANCE = 30;
 
-/** Adapts the playout target to the age at which parts arrive, and steers the delay to it. */
+/** Adapts the playout target to the age at which parts and chunks arrive, and steers the delay to it. */
 export class Pacer {
-  /** Raises the target to the most that the budget allows. */
-  keepsReserve = false;
+  /** Added to the target for a pause that the caller foresees. */
+  reserve = 0;
   /** The channel's delay budget, or 0 if it is unknown. */
   budget = 0;
   #periodStart = 0;
+  #arrivalTime = 0;
   /** The highest age of each period, newest first. */
   #ages: number[] = [];
+  #lowestAge = 0;
+  #highestAge = 0;
   #arrivalTarget = 0;
-  #rerouteTarget = 0;
   #rate = 1;
 
-  /** With a minDelay of 0, the budget selects the lowest target. */
   constructor(
     readonly minDelay: number,
     readonly tolerance = TOLERANCE,
   ) {}
 
-  get #limitedBudget(): number {
-    return Math.min(this.budget || MAX_BUDGET, MAX_BUDGET);
-  }
-
   /** The delay from capture at which to play. */
   get target(): number {
-    return Math.max(this.minTarget, this.keepsReserve ? this.#limitedBudget - BUDGET_MARGIN : 0);
+    const limit = Math.min(this.budget || MAX_BUDGET, MAX_BUDGET) - BUDGET_MARGIN;
+    return Math.max(this.minTarget, Math.floor(Math.min(this.#arrivalTarget + this.reserve, limit)));
   }
 
-  /** The target without a reserve. */
+  /** The target without the reserve. */
   get minTarget(): number {
-    const minDelay = this.minDelay || Math.min(DEFAULT_MIN_DELAY, this.#limitedBudget / 2);
-    return Math.floor(
-      Math.max(this.#arrivalTarget, Math.min(this.#rerouteTarget, this.#limitedBudget - BUDGET_MARGIN), minDelay),
-    );
+    return Math.floor(Math.max(this.#arrivalTarget, this.minDelay));
   }
 
-  /** Records that a live part arrived age after the capture of its first sample. */
+  /** The age from which missing audio is later than this path's usual arrivals. */
+  get overdueAge(): number {
+    return this.#highestAge + OVERDUE_MARGIN;
+  }
+
+  /** Records that a live part or chunk arrived age after the capture of its first sample. */
   observeArrival(now: number, age: number): void {
-    if (this.#ages.length === 0 || now - this.#periodStart >= PERIOD_DURATION) {
+    const isFirst = this.#ages.length === 0;
+    if (isFirst || now - this.#periodStart >= PERIOD_DURATION) {
       this.#ages = [age, ...this.#ages.slice(0, PERIOD_COUNT - 1)];
       this.#periodStart = now;
     }
     this.#ages[0] = Math.max(this.#ages[0] ?? age, age);
     const sorted = [...this.#ages].sort((first, second) => first - second);
-    const lowest = sorted[0] ?? age;
-    const highest = sorted.at(-1 - IGNORED_COUNT) ?? lowest;
-    const jitterTarget = Math.min(highest + ARRIVAL_MARGIN + (highest - lowest) / 2, MAX_TARGET);
-    this.#arrivalTarget = Math.max(jitterTarget, Math.min(age, this.#ages[1] ?? age) + ARRIVAL_MARGIN);
-    this.#rerouteTarget = Math.min(lowest + REROUTE_MARGIN, MAX_REROUTE_TARGET);
+    this.#lowestAge = Math.min(...this.#ages.slice(Math.min(1, this.#ages.length - 1)));
+    this.#highestAge = Math.max(sorted.at(-1 - IGNORED_COUNT) ?? 0, this.#lowestAge);
+    const range = this.#highestAge - this.#lowestAge;
+    const jitterTarget = Math.min(this.#highestAge + ARRIVAL_MARGIN + range / 2, MAX_TARGET);
+    const target = Math.max(jitterTarget, Math.min(age, this.#ages[1] ?? age) + ARRIVAL_MARGIN);
+    const held = Math.min(this.#arrivalTarget - (now - this.#arrivalTime) / DECAY_DIVISOR, MAX_TARGET);
+    this.#arrivalTarget = !isFirst && held - target <= RELEASE_MARGIN + 2 * range ? Math.max(target, held) : target;
+    this.#arrivalTime = now;
+  }
+
+  /** Forgets the arrivals, for a path that is known to have changed. The next one sets the target. */
+  restart(): void {
+    this.#ages = [];
   }
 
   /** Returns the playback rate for the current delay. */
   updateRate(delay: number): number {
     const excess = delay - this.target;
-    if (excess > 4 * this.tolerance) this.#rate = 1.25;
-    else if (excess > this.tolerance || (excess > this.tolerance / 3 && this.#rate > 1)) this.#rate = 1.08;
-    else if (excess < -120) this.#rate = 0.85;
-    else if (excess < -30 || (excess < -10 && this.#rate < 1)) this.#rate = 0.94;
+    const widening = Math.min((this.#highestAge - this.#lowestAge) / 2, Math.max(MAX_TARGET - this.target, 0));
+    if (excess > 4 * this.tolerance + widening) this.#rate = 1.25;
+    else if (excess > this.tolerance + widening || (excess > this.tolerance / 3 && this.#rate > 1)) this.#rate = 1.08;
+    else if (excess < -60) this.#rate = 0.85;
+    else if (excess < -15 || (excess < -5 && this.#rate < 1)) this.#rate = 0.94;
     else this.#rate = 1;
     return this.#rate;
   }

@@ -13,7 +13,6 @@ const VIDEO_RENDER_LEAD = 30;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
-const OVERDUE_TIMEOUT = 270;
 const LOW_BUFFER = 150 + RENDER_LEAD;
 const DRAINING_RATE = 0.5;
 /** The first audio waits for video until JOIN_DEADLINE after the request to join, but for at least MIN_JOIN_WAIT. */
@@ -196,6 +195,11 @@ export class Playout {
     return Math.max(0, (this.#audio.at(-1)?.end ?? 0) - this.position);
   }
 
+  /** The part of bufferLength that plays before a stall. */
+  get playableLength(): number {
+    return Math.max(0, this.bufferLength - RENDER_LEAD);
+  }
+
   /** Reports whether the source buffers can take a channel with these tracks. */
   accepts(hasAudio: boolean, hasVideo: boolean): boolean {
     return hasAudio === (this.#options.audioCodec !== undefined) && hasVideo === this.#options.hasVideo;
@@ -322,8 +326,8 @@ export class Playout {
       [this.#readyTime, this.#hasSkipped] = [now, isWaiting];
       this.#seekTo(targetPosition);
     }
-    const isDraining =
-      now - this.#audioTime >= OVERDUE_TIMEOUT && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
+    const isOverdue = clock.measureAge(now, newest.captureTime + newest.end - newest.start) + RENDER_LEAD > this.pacer.overdueAge;
+    const isDraining = isOverdue && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
     // A target above MAX_DELAY must not slow timely audio into being late.
     const minRate = delay > MAX_DELAY - DRAINING_DELAY && delay < MAX_DELAY + DRAINING_DELAY ? 1 : 0;
     const rate = isDraining ? DRAINING_RATE : Math.max(this.pacer.updateRate(delay), minRate);
@@ -356,11 +360,7 @@ export class Playout {
       return;
     }
     element.playbackRate = 1;
-    let position = this.#findTargetPosition(
-      now,
-      newest,
-      this.hasStarted || this.pacer.keepsReserve ? this.pacer.target : this.pacer.minTarget,
-    );
+    let position = this.#findTargetPosition(now, newest, this.pacer.target);
     if (this.hasStarted) {
       if (this.bufferLength < RESUME_BUFFER) return;
       const isHole = !this.#audio.some(
@@ -376,10 +376,10 @@ export class Playout {
         this.#isPositioned = true;
         this.#seekTo(first);
       }
-      // With a reserve the target is known, and a slow link would take long to deliver its backlog.
+      // A link that needs a reserve would take long to deliver its backlog.
       const hasVideo = (video.at(-1)?.end ?? -Infinity) - Math.max(position, first) >= MIN_JOIN_VIDEO;
       const isReady =
-        (this.isLive || (this.pacer.keepsReserve && hasVideo)) &&
+        (this.isLive || (this.pacer.reserve > 0 && hasVideo)) &&
         this.#findTargetPosition(now, newest, this.pacer.minTarget) > first;
       if (!isReady && now < Math.max(this.#joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
       if (position - first < MIN_SKIP / 3 && first < newest.end) position = first;

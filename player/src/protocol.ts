@@ -83,6 +83,7 @@ export interface Entry {
   events: TimedEvent[];
   /** The sequence of the first event after the entry, or 0. */
   nextSequence: number;
+  isHandoverDue: boolean;
 }
 
 export type Bytes = Uint8Array<ArrayBuffer>;
@@ -206,7 +207,20 @@ function readEntry(reader: FieldReader): Entry {
   }));
   const nextSequence = reader.offset < reader.data.length ? reader.readVarint() : 0;
   for (const [position, event] of events.entries()) event.sequence = nextSequence && nextSequence - events.length + position;
-  return { index, hold, endsShow, start, duration, captureTime, tracks, bitrates: new Map(configs), events, nextSequence };
+  const isHandoverDue = reader.offset < reader.data.length && (reader.readByte() & 1) !== 0;
+  return {
+    index,
+    hold,
+    endsShow,
+    start,
+    duration,
+    captureTime,
+    tracks,
+    bitrates: new Map(configs),
+    events,
+    nextSequence,
+    isHandoverDue,
+  };
 }
 
 function readChunk(reader: FieldReader): Chunk {

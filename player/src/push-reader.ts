@@ -42,6 +42,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const handleEntry = (received: Entry) => {
     const { index, hold, start, duration, captureTime, tracks, bitrates } = received;
     if (bitrates.size > 0) sink.onBitrates(index, bitrates);
+    if (received.isHandoverDue) sink.onHandoverDue();
     sink.onEntries(received, received.events);
     if (tracks.findLast(({ track }) => track >= TRACK_VIDEO_0)?.keyframe) sink.onKeyframe(index);
     if (!tracks.some(({ track }) => track === TRACK_AUDIO)) {

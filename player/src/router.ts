@@ -35,6 +35,8 @@ export interface RouterHost {
   readonly videoTime: number;
   /** When the last audio part arrived that was not late at a degraded edge. */
   readonly timelyAudioTime: number;
+  /** The audio that could still play when the last arrived. */
+  readonly bufferedAudio: number;
   readonly hasHeartbeats: boolean;
   /** When any response last delivered bytes. */
   readonly readTime: number;
@@ -174,6 +176,7 @@ export class Router {
     if (!audio) return;
     const target = this.#hedger.selectTarget(now, {
       missing: now - host.timelyAudioTime,
+      buffered: host.bufferedAudio,
       silence: audioSilence,
       edgeSilence: now - Math.max(...active.map(({ meter }) => meter.readTime)),
       linkSilence: now - host.readTime,

@@ -185,6 +185,8 @@ export interface StreamSink {
   onBitrates(index: number, bitrates: Map<number, number>): void;
   /** The stream's rendition still flows, but is no longer available. */
   onWithdrawn(): void;
+  /** The origin will soon move, which pauses the media. */
+  onHandoverDue(): void;
   /** A keyframe of the stream's rendition has not reached the edge in time. A smaller one may. */
   onLateKeyframe(): void;
   onKeyframe(index: number): void;

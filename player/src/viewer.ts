@@ -4,8 +4,16 @@ import { ConnectionCheck, hasSecondConnection } from "./connection.js";
 import type { EventQueue } from "./event-queue.js";
 import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
 import { readHls } from "./hls-reader.js";
-import { AUDIO_ONLY, Ladder, MAX_VIDEO_LAG, MIN_BACKLOG_DURATION, type Transfer, UP_HEADROOM } from "./ladder.js";
-import { MAX_TARGET } from "./pacer.js";
+import {
+  AUDIO_ONLY,
+  Ladder,
+  MAX_VIDEO_LAG,
+  MIN_BACKLOG_DURATION,
+  STEP_DOWN_RESERVE,
+  type Transfer,
+  UP_HEADROOM,
+} from "./ladder.js";
+import { HANDOVER_MEMORY, HANDOVER_RESERVE, MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, type Transition } from "./planner.js";
 import type { Playout } from "./playout.js";
 import {
@@ -90,6 +98,9 @@ export class Viewer implements RouterHost {
   videoTime = 0;
   audioTime: number;
   timelyAudioTime: number;
+  bufferedAudio = 0;
+  /** The origin has announced a handover that ends by this time. */
+  #handoverEnd = 0;
   audioResumeTime: number;
   available = 0;
   degraded = false;
@@ -204,11 +215,17 @@ export class Viewer implements RouterHost {
       if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
     playout.isVideoInterrupted = this.#cursor.hasGap || !this.#isFed;
-    playout.pacer.keepsReserve = this.ladder.needsReserve(now) || this.lacksAllVideo;
+    playout.pacer.reserve = this.#findReserve(now);
     playout.update(now);
     if (!playout.hasStarted) return;
     this.ladder.startPlayout();
     this.isPreloading = false;
+  }
+
+  /** Returns the buffer for the longest pause that the viewer foresees. */
+  #findReserve(now: number): number {
+    if (this.lacksAllVideo) return STEP_DOWN_RESERVE;
+    return Math.max(this.ladder.findReserve(now), now < this.#handoverEnd ? HANDOVER_RESERVE : 0);
   }
 
   /** Returns the bit/s that the link has left beside the viewer's rendition and its keyframes. */
@@ -342,6 +359,9 @@ export class Viewer implements RouterHost {
         this.#listed = { segment, part };
         stream.wasAhead ||= !stream.state;
       },
+      onHandoverDue: () => {
+        this.#handoverEnd = performance.now() + HANDOVER_MEMORY;
+      },
       onWithdrawn: () => {
         this.available &= ~(1 << stream.video);
         this.#updateRenditions();
@@ -412,6 +432,7 @@ export class Viewer implements RouterHost {
     this.audioEnd = span.end;
     if (span.chunk) this.#audioAfter = span.chunk.nextPosition;
     if (span.chunk || span.index >= this.#firstAudio) this.#options.playout.addAudio(now, span);
+    this.bufferedAudio = this.#options.playout.playableLength;
   }
 
   /** In a channel without audio, a video chunk advances the clock ahead of its entry. */

@@ -211,7 +211,7 @@ test("the target delay has a reserve on a slow link, and is normal 5 s after its
   assert.ok(targetDelay < 1000, `target delay ${targetDelay}`);
   edges.videoTransferDuration = 50;
   await advanceTime(5000);
-  assert.equal(player.status.targetDelay, 1380);
+  assert.ok((player.status.targetDelay ?? 0) >= targetDelay + 450, `target delay ${player.status.targetDelay}`);
   edges.videoTransferDuration = 0;
   await advanceTime(5000);
   assert.equal(player.status.targetDelay, targetDelay);

@@ -21,7 +21,7 @@ function startPlayout(context: TestContext) {
   const [clock, joinTime] = [new ClusterClock(), performance.now()];
   clock.observeServerTime(joinTime, 400);
   const onError = assert.ifError;
-  const playout = new Playout({ element, clock, minDelay: 0, audioCodec: "mp4a.40.2", hasVideo: true, onError });
+  const playout = new Playout({ element, clock, minDelay: 720, audioCodec: "mp4a.40.2", hasVideo: true, onError });
   playout.attach(joinTime);
   playout.isLive = true;
   let index = 0;

@@ -18,8 +18,12 @@ interface LadderStep {
   repeat?: number;
   result?: boolean;
   constrained?: boolean;
+  delegated?: boolean;
+  reserve?: number;
   rendition: number;
 }
+
+type PacerStep = Partial<Record<"at" | "age" | "repeat" | "reserve" | "delay" | "rate" | "overdue" | "target", number>>;
 
 interface PlannerStep {
   do: Transition | "late" | "interim" | "predecessor";
@@ -38,6 +42,7 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
     transfer: () => ladder.observeTransfer(now, transfer),
     audio: () => ladder.observeAudio(transfer),
     backlog: () => ladder.observeBacklog(now, step.lag ?? 0, transfer),
+    follow: () => ladder.follow(now, step.rendition),
     start_playout: () => ladder.startPlayout(),
     start_probe: () => ladder.startProbe(now),
     probe: () => ladder.observeProbe(now, transfer),
@@ -47,13 +52,16 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
 
 for (const vector of ladderVectors) {
   test(`ladder: ${vector.name}`, () => {
-    const ladder = new Ladder(vector.initial_bandwidth, vector.max_bitrate);
+    const ladder = new Ladder(vector.initial_bandwidth ?? 0, vector.max_bitrate);
+    ladder.edgeAdapts = vector.edge_adapts ?? false;
     for (const step of vector.steps as LadderStep[]) {
       const results = Array.from({ length: step.repeat ?? 1 }, (_, repetition) =>
         applyStep(ladder, step.at + 200 * repetition, step),
       );
-      assert.equal(results.at(-1), step.result, `result of ${step.do} at ${step.at}`);
+      assert.equal(results.at(-1) ?? false, step.result ?? false, `result of ${step.do} at ${step.at}`);
       if ("constrained" in step) assert.equal(ladder.isConstrained(step.at), step.constrained, `constraint at ${step.at}`);
+      if ("delegated" in step) assert.equal(ladder.isDelegated(step.at), step.delegated, `delegation at ${step.at}`);
+      if ("reserve" in step) assert.equal(ladder.findReserve(step.at), step.reserve, `reserve at ${step.at}`);
       assert.equal(ladder.rendition, step.rendition, `rendition after ${step.do} at ${step.at}`);
     }
   });
@@ -63,12 +71,14 @@ for (const vector of pacerVectors) {
   test(`pacer: ${vector.name}`, () => {
     const pacer = new Pacer(vector.min_delay ?? 0, vector.tolerance ?? 15);
     pacer.budget = vector.budget ?? 0;
-    for (const step of vector.steps) {
-      pacer.keepsReserve = "reserve" in step;
-      if ("age" in step) {
-        const count = "repeat" in step ? (step.repeat ?? 1) : 1;
-        for (let repetition = 0; repetition < count; repetition++) pacer.observeArrival(step.at + 400 * repetition, step.age);
-      } else assert.equal(pacer.updateRate(step.delay), step.rate);
+    for (const step of vector.steps as PacerStep[]) {
+      if ("restart" in step) pacer.restart();
+      pacer.reserve = step.reserve ?? 0;
+      if (step.age) {
+        for (let repetition = 0; repetition < (step.repeat ?? 1); repetition++)
+          pacer.observeArrival((step.at ?? 0) + 400 * repetition, step.age);
+      } else assert.equal(pacer.updateRate(step.delay ?? 0), step.rate);
+      if (step.overdue) assert.equal(pacer.overdueAge, step.overdue);
       assert.equal(pacer.target, step.target);
     }
   });

@@ -26,6 +26,8 @@ type Response struct {
 	RetryAfter                        time.Duration
 	// IsFallback and IsWithdrawn are true if the response has a Livedge-Fallback or Livedge-Withdrawn header.
 	IsGzip, IsFallback, IsWithdrawn bool
+	// IsHandoverDue is true if it has a Livedge-Handover header.
+	IsHandoverDue bool
 
 	reader *bufio.Reader
 	// remaining counts the unread bytes of the body, or of the current chunk if isChunked.
@@ -94,6 +96,8 @@ func (r *Response) setField(name, value []byte) error {
 		r.IsFallback = true
 	case equalFold(name, push.HeaderWithdrawn):
 		r.IsWithdrawn = true
+	case equalFold(name, push.HeaderHandover):
+		r.IsHandoverDue = true
 	case equalFold(name, push.HeaderRefusal):
 		r.Refusal = string(value)
 	case equalFold(name, push.HeaderMove):

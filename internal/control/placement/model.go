@@ -2,12 +2,10 @@ package placement
 
 import (
 	"math"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/control/placement/solver"
 	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/playback/ladder"
 )
 
 // The delay model, in milliseconds.
@@ -176,9 +174,8 @@ func (s *Snapshot) predictLowestBackhaul(site *Site) (total float64) {
 // LL-HLS players, as which every LL-HLS viewer is budgeted.
 type playout struct{ push, hls, hlsShare float64 }
 
-func (c *Channel) findMinDelay() float64 {
-	return toMilliseconds(ladder.FindMinDelay(time.Duration(c.Budget * float64(time.Millisecond))))
-}
+// findMinDelay returns the delay below which the model rewards no further gain.
+func (c *Channel) findMinDelay() float64 { return min(720, c.Budget/2) }
 
 // computePlayout returns the delays if the site can serve a part at readyAge.
 func (f *Feed) computePlayout(readyAge float64) playout {

@@ -16,8 +16,10 @@ const (
 	SilenceTimeout   = 460 * time.Millisecond
 	congestedTimeout = 800 * time.Millisecond
 	// An edge that sends heartbeats and is not isolated usually waits for the origin,
-	// as every other edge does. It gets originTimeout, plus up to originSpread.
-	originTimeout = 1400 * time.Millisecond
+	// as every other edge does. It gets originTimeout, plus up to originSpread, plus the
+	// buffered audio up to maxBuffered. That leaves a hedge time to keep the silence under 2 s.
+	originTimeout = 1000 * time.Millisecond
+	maxBuffered   = 400 * time.Millisecond
 	originSpread  = 400 * time.Millisecond
 
 	// The first maxHedges hedges open minInterval apart. After those, and after
@@ -53,6 +55,8 @@ const (
 type Reception struct {
 	// Missing is the time since the last new audio part that was not late at a degraded edge.
 	Missing time.Duration `json:"missing"`
+	// Buffered is the audio that had not played when the last arrived.
+	Buffered time.Duration `json:"buffered"`
 	// Silence is the time since the last byte of the serving edge's audio stream,
 	// EdgeSilence of any of its streams, and LinkSilence of any edge.
 	Silence     time.Duration `json:"silence"`
@@ -103,7 +107,7 @@ func (h *Hedger) SelectTarget(now time.Duration, reception Reception) Target {
 			return TargetServingEdge
 		}
 		return TargetAlternate
-	case reception.IsIsolated || missing >= originTimeout+time.Duration(h.spread*float64(originSpread)):
+	case reception.IsIsolated || missing >= originTimeout+min(reception.Buffered, maxBuffered)+time.Duration(h.spread*float64(originSpread)):
 		return TargetOtherSite
 	}
 	return TargetNone

@@ -54,7 +54,7 @@ func TestHedgerVectors(t *testing.T) {
 		for _, step := range vector.Steps {
 			reception, lead := &step.Reception, &step.Lead
 			scaleToMilliseconds(&step.At, &step.Lateness, &step.Read, &lead.Duration, &lead.Silence,
-				&reception.Missing, &reception.Silence, &reception.EdgeSilence, &reception.LinkSilence)
+				&reception.Missing, &reception.Buffered, &reception.Silence, &reception.EdgeSilence, &reception.LinkSilence)
 			switch step.Do {
 			case "select":
 				require.Equal(t, step.Target, hedger.SelectTarget(step.At, *reception), "target at %s", step.At)

@@ -38,6 +38,16 @@ const (
 	constraintMemory = 20 * time.Second
 	// reserveMemory leaves time to return to the normal delay within 5 s of the link's recovery.
 	reserveMemory = 1500 * time.Millisecond
+	// StepDownReserve covers a step down that the player decides: the measurement, a request and
+	// the wait behind the abandoned video. edgeStepDownReserve covers one that the edge decides.
+	StepDownReserve     = 450 * time.Millisecond
+	edgeStepDownReserve = 150 * time.Millisecond
+
+	// An edge that sends too much for maxEdgeOverload does not see the link, as behind a proxy.
+	// The ladder then decides for minOwnDuration, which doubles each time up to maxOwnDuration.
+	maxEdgeOverload = 600 * time.Millisecond
+	minOwnDuration  = 15 * time.Second
+	maxOwnDuration  = 8 * time.Minute
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
@@ -84,6 +94,11 @@ type Ladder struct {
 	// do not use this, since a request costs them no connection.
 	FollowsEdge bool
 
+	// edgeAdapts is true if the edge can select the rendition, which it does from delegationTime
+	// on. It has sent more than the link carries since overloadTime, unless that is never.
+	edgeAdapts                                bool
+	delegationTime, overloadTime, ownDuration time.Duration
+
 	renditions []Rendition
 	// current is lower than requested while the edge substitutes it.
 	current, requested int
@@ -110,6 +125,7 @@ func New(initialBandwidth int) Ladder {
 	ladder := Ladder{
 		current: AudioOnly, requested: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
 		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never,
+		delegationTime: never, overloadTime: never, ownDuration: minOwnDuration,
 	}
 	ladder.throughput.initial = math.Inf(1)
 	if initialBandwidth > 0 {
@@ -135,9 +151,34 @@ func (l *Ladder) IsConstrained(now time.Duration) bool {
 	return now-l.constrainedTime < constraintMemory
 }
 
-// NeedsReserve reports whether the link is still constrained, so that the caller keeps a reserve in its buffer.
-func (l *Ladder) NeedsReserve(now time.Duration) bool {
-	return now-l.constrainedTime < reserveMemory || l.current == AudioOnly && l.IsConstrained(now)
+// FindReserve returns the buffer that covers a step down while the link is constrained, and otherwise 0.
+func (l *Ladder) FindReserve(now time.Duration) time.Duration {
+	switch {
+	case l.current == AudioOnly && l.IsConstrained(now):
+		return StepDownReserve
+	case now-l.constrainedTime >= reserveMemory:
+		return 0
+	case l.IsDelegated(now):
+		return edgeStepDownReserve
+	}
+	return StepDownReserve
+}
+
+// SetEdgeAdapts records whether the serving edge can select the rendition.
+func (l *Ladder) SetEdgeAdapts(adapts bool) { l.edgeAdapts = adapts }
+
+// IsDelegated reports whether the edge selects the rendition. The caller then requests audio and video
+// in one response, up to Highest, and passes each switch to Follow. The ladder only checks that video keeps up.
+func (l *Ladder) IsDelegated(now time.Duration) bool {
+	return l.edgeAdapts && now >= l.delegationTime && l.findLowest(false) != AudioOnly
+}
+
+// Highest returns the highest rendition that MaxBitrate allows.
+func (l *Ladder) Highest() (highest int) {
+	for l.MaxBitrate > 0 && highest < l.findLowest(false) && !l.isDeclared(highest) {
+		highest++
+	}
+	return highest
 }
 
 // SetRenditions replaces the renditions, and leaves the current one if it is unavailable.
@@ -150,6 +191,9 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 		}
 	}
 	if l.current == AudioOnly && hadVideo || l.current != AudioOnly && l.isAvailable(l.current) {
+		return
+	}
+	if l.IsDelegated(now) && l.isDeclared(l.current) {
 		return
 	}
 	if lowest := l.findLowest(true); l.FollowsEdge && l.current != AudioOnly && l.isDeclared(l.current) && (lowest == AudioOnly || lowest >= l.requested) {
@@ -166,12 +210,18 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	}
 }
 
-// Follow records that the edge continues with rendition, and reports whether the host has declared it.
+// Follow records that the edge continues with rendition or AudioOnly, and reports whether the ladder has that rung.
 func (l *Ladder) Follow(now time.Duration, rendition int) bool {
-	if l.isDeclared(rendition) {
-		l.current, l.lastVideo, l.lastSwitch = rendition, rendition, now
+	if rendition != AudioOnly && !l.isDeclared(rendition) {
+		return false
 	}
-	return l.isDeclared(rendition)
+	if l.current, l.lastSwitch, l.overloadTime = rendition, now, never; rendition != AudioOnly {
+		l.lastVideo = rendition
+	}
+	if l.IsDelegated(now) {
+		l.requested = rendition
+	}
+	return true
 }
 
 // ObserveRequest records a new request for Rendition, above which the edge does not go.
@@ -194,7 +244,8 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 	}
 	l.slowSince = never
 	l.throughput.add(computeRate(byteCount, duration))
-	if l.correctJoin(now) || l.throughput.count < fastSampleCount {
+	isDelegated := l.IsDelegated(now)
+	if !isDelegated && l.correctJoin(now) || l.throughput.count < fastSampleCount {
 		return
 	}
 	fast, slow := l.throughput.estimate(fastSampleCount), l.throughput.estimate(slowSampleCount)
@@ -210,6 +261,9 @@ func (l *Ladder) ObserveTransfer(now time.Duration, byteCount int, duration time
 		if l.current < l.Lowest() || slow < slowRatio*bitrate {
 			l.stepDown(now, fast)
 		}
+		return
+	}
+	if l.overloadTime = never; isDelegated {
 		return
 	}
 	headroom := upHeadroom
@@ -273,8 +327,7 @@ func (l *Ladder) ObserveBacklog(now, lag time.Duration, byteCount int, duration 
 	case now-l.slowSince < confirmationTime:
 		return false
 	}
-	l.stepDown(now, rate)
-	return true
+	return l.stepDown(now, rate)
 }
 
 // ObserveAudio records that byteCount bytes of an audio part arrived in duration,
@@ -287,7 +340,7 @@ func (l *Ladder) ObserveAudio(byteCount int, duration time.Duration) {
 // StartProbe reports whether the caller should now fetch a recent part of the
 // Lowest rendition. The caller passes the outcome to ObserveProbe.
 func (l *Ladder) StartProbe(now time.Duration) bool {
-	if l.current != AudioOnly || now < l.nextProbe || l.findLowest(true) == AudioOnly || l.audioThroughput.count < fastSampleCount {
+	if l.current != AudioOnly || l.IsDelegated(now) || now < l.nextProbe || l.findLowest(true) == AudioOnly || l.audioThroughput.count < fastSampleCount {
 		return false
 	}
 	bitrate := float64(l.renditions[l.Lowest()].Bitrate)
@@ -312,8 +365,18 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 	}
 }
 
-// stepDown leaves the current rendition for the best lower one that bandwidth carries.
-func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
+// stepDown leaves the current rendition for the best lower one that bandwidth carries. It
+// returns false while the edge has time to do that.
+func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
+	if l.IsDelegated(now) {
+		if l.overloadTime == never {
+			l.overloadTime = now
+		}
+		if l.constrainedTime = now; now-l.overloadTime < maxEdgeOverload {
+			return false
+		}
+		l.delegationTime, l.overloadTime, l.ownDuration = now+l.ownDuration, never, min(2*l.ownDuration, maxOwnDuration)
+	}
 	selected := AudioOnly
 	for index := l.current + 1; index < len(l.renditions); index++ {
 		if bitrate := float64(l.renditions[index].Bitrate); l.isAvailable(index) && bandwidth >= slowRatio*bitrate {
@@ -334,6 +397,7 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) {
 	l.throughput.reset(bandwidth)
 	l.audioThroughput.reset(0)
 	l.switchTo(now, selected)
+	return true
 }
 
 // ObserveLateKeyframe records that a keyframe did not reach the edge in time, and returns true after a step
@@ -393,5 +457,5 @@ func (l *Ladder) isAvailable(index int) bool {
 }
 
 func (l *Ladder) isDeclared(index int) bool {
-	return index < len(l.renditions) && l.renditions[index].Bitrate > 0
+	return index >= 0 && index < len(l.renditions) && l.renditions[index].Bitrate > 0
 }

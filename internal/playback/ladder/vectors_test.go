@@ -15,8 +15,9 @@ import (
 
 type vector[Step any] struct {
 	Name              string
-	InitialBandwidth  int `json:"initial_bandwidth"`
-	MaxBitrate        int `json:"max_bitrate"`
+	InitialBandwidth  int  `json:"initial_bandwidth"`
+	MaxBitrate        int  `json:"max_bitrate"`
+	EdgeAdapts        bool `json:"edge_adapts"`
 	Budget, Tolerance time.Duration
 	MinDelay          time.Duration `json:"min_delay"`
 	Position          Planner
@@ -44,13 +45,16 @@ type ladderStep struct {
 	Result            bool
 	Rendition         int
 	// Constrained, if present, is the expected result of IsConstrained at At.
-	Constrained *bool
+	// Delegated and Reserve are those of IsDelegated and FindReserve.
+	Constrained, Delegated *bool
+	Reserve                *time.Duration
 }
 
 func TestLadderVectors(t *testing.T) {
 	runVectors(t, "testdata/ladder.json", func(t *testing.T, vector vector[ladderStep]) {
 		ladder := New(vector.InitialBandwidth)
 		ladder.MaxBitrate = vector.MaxBitrate
+		ladder.SetEdgeAdapts(vector.EdgeAdapts)
 		for _, step := range vector.Steps {
 			result := false
 			for repetition := range time.Duration(max(step.Repeat, 1)) {
@@ -64,6 +68,8 @@ func TestLadderVectors(t *testing.T) {
 					ladder.ObserveAudio(step.Bytes, duration)
 				case "backlog":
 					result = ladder.ObserveBacklog(now, step.Lag*time.Millisecond, step.Bytes, duration)
+				case "follow":
+					result = ladder.Follow(now, step.Rendition)
 				case "start_playout":
 					ladder.StartPlayout()
 				case "start_probe":
@@ -78,6 +84,12 @@ func TestLadderVectors(t *testing.T) {
 			if step.Constrained != nil {
 				require.Equal(t, *step.Constrained, ladder.IsConstrained(step.At*time.Millisecond), "constraint at %d", step.At)
 			}
+			if step.Delegated != nil {
+				require.Equal(t, *step.Delegated, ladder.IsDelegated(step.At*time.Millisecond), "delegation at %d", step.At)
+			}
+			if step.Reserve != nil {
+				require.Equal(t, *step.Reserve*time.Millisecond, ladder.FindReserve(step.At*time.Millisecond), "reserve at %d", step.At)
+			}
 			require.Equal(t, step.Rendition, ladder.Rendition(), "rendition after %s at %d", step.Do, step.At)
 		}
 	})
@@ -85,10 +97,12 @@ func TestLadderVectors(t *testing.T) {
 
 // pacerStep is Repeat arrivals, a period apart, if it has an Age, and otherwise a Delay with its expected Rate.
 type pacerStep struct {
-	At, Age, Delay, Target time.Duration
-	Rate                   float64
-	Reserve                bool
-	Repeat                 int
+	At, Age, Delay, Target, Reserve time.Duration
+	Restart                         bool
+	// Overdue, unless 0, is the expected OverdueAge.
+	Overdue time.Duration
+	Rate    float64
+	Repeat  int
 }
 
 func TestPacerVectors(t *testing.T) {
@@ -96,7 +110,10 @@ func TestPacerVectors(t *testing.T) {
 		pacer := NewPacer(vector.MinDelay * time.Millisecond)
 		pacer.Budget, pacer.tolerance = vector.Budget*time.Millisecond, cmp.Or(vector.Tolerance*time.Millisecond, pacer.tolerance)
 		for index, step := range vector.Steps {
-			if pacer.KeepsReserve = step.Reserve; step.Age > 0 {
+			if step.Restart {
+				pacer.Restart()
+			}
+			if pacer.Reserve = step.Reserve * time.Millisecond; step.Age > 0 {
 				for repetition := range time.Duration(max(step.Repeat, 1)) {
 					pacer.ObserveArrival((step.At+400*repetition)*time.Millisecond, step.Age*time.Millisecond)
 				}
@@ -104,6 +121,9 @@ func TestPacerVectors(t *testing.T) {
 				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)
 			}
 			require.Equal(t, step.Target*time.Millisecond, pacer.Target(), "target after step %d", index)
+			if step.Overdue > 0 {
+				require.Equal(t, step.Overdue*time.Millisecond, pacer.OverdueAge(), "overdue age after step %d", index)
+			}
 		}
 	})
 }

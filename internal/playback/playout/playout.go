@@ -33,12 +33,10 @@ const (
 	burstPause = 130 * time.Millisecond
 	// maxAge is the age at which audio is dropped without having played.
 	maxAge = 6 * time.Second
-	// Audio is overdue overdueTimeout after the last part. While less than lowBuffer
-	// is left, it then plays at drainingRate, as in the browser player. That
-	// adds no delay for a part that arrives in time, and at most lowBuffer for any other.
-	overdueTimeout = 270 * time.Millisecond
-	lowBuffer      = 150 * time.Millisecond
-	drainingRate   = 0.5
+	// While audio or video is overdue and less than lowBuffer is left, it plays at drainingRate, as in the
+	// browser player. That adds no delay for a span that arrives in time, and at most lowBuffer for any other.
+	lowBuffer    = 150 * time.Millisecond
+	drainingRate = 0.5
 	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
 	maxSlowdown = 40 * time.Millisecond
 	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
@@ -131,6 +129,8 @@ type Buffer struct {
 	playing, started bool
 	clock, position  time.Duration
 	rate             float64
+	// arrivalTime is that of the latest part or chunk.
+	arrivalTime time.Duration
 	// waitingSince and waitingAge track the progress of a backlog during a stall.
 	waitingSince, waitingAge time.Duration
 	// isLate is true while such steadily late audio plays. Otherwise the delay stays
@@ -144,7 +144,7 @@ type Buffer struct {
 	videoSpan Span
 }
 
-// New returns an empty buffer whose playout target is at least minDelay: see ladder.NewPacer.
+// New returns an empty buffer whose playout target is at least minDelay.
 func New(output Output, minDelay time.Duration) Buffer {
 	return Buffer{
 		Pacer: ladder.NewPacer(minDelay), output: output, rung: Hold, playedUntil: math.MinInt64,
@@ -190,18 +190,27 @@ func (b *Buffer) FindPosition(now time.Duration) (Point, bool) {
 	if !b.playing {
 		return Point{}, false
 	}
-	return Point{b.audio[0].StartPoint().Generation, b.position + time.Duration(float64(now-b.clock)*b.rate)}, true
+	point := b.findPoint()
+	point.Position += time.Duration(float64(now-b.clock) * b.rate)
+	return point, true
 }
+
+// findPoint returns position with its generation.
+func (b *Buffer) findPoint() Point { return Point{b.audio[0].StartPoint().Generation, b.position} }
 
 // RestartJoin drops the video of a join that has not started to play, and waits for other video.
 func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
 
-// AddAudio appends the next part or chunk of the master clock.
-func (b *Buffer) AddAudio(now time.Duration, part Part) {
+func (b *Buffer) observeArrival(now time.Duration) {
 	b.Advance(now)
-	if b.playing && b.rate == drainingRate {
+	if b.arrivalTime = now; b.playing && b.rate == drainingRate {
 		b.changeRate(now, 1)
 	}
+}
+
+// AddAudio appends the next part or chunk of the master clock.
+func (b *Buffer) AddAudio(now time.Duration, part Part) {
+	b.observeArrival(now)
 	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
 		b.waitingSince, b.waitingAge = now, age
 	}
@@ -218,7 +227,7 @@ func (b *Buffer) AddAudio(now time.Duration, part Part) {
 // AddVideo adds decodable video. It replaces what has not played of a lower rendition,
 // and yields to the rest of the buffered video. Before playback it replaces any other rendition.
 func (b *Buffer) AddVideo(now time.Duration, part Part) {
-	b.Advance(now)
+	b.observeArrival(now)
 	part.arrived = now
 	playhead, isPlaying := b.FindPosition(now)
 	isLate := isPlaying && playhead.Sub(part.StartPoint()) > 0
@@ -268,16 +277,20 @@ func (b *Buffer) Advance(now time.Duration) {
 	}
 }
 
-// slowDownIfOverdue plays at drainingRate from the time at which the next audio was
-// overdue and the buffer low, which postpones a stall. AddAudio ends that.
+// slowDownIfOverdue plays at drainingRate from the time at which the next audio or video
+// was overdue and the buffer low, which postpones a stall. The next arrival ends that.
 func (b *Buffer) slowDownIfOverdue(now time.Duration) {
-	newest := b.audio[len(b.audio)-1]
-	overdue := max(newest.arrived+overdueTimeout, b.clock, b.toWallTime(newest.End-lowBuffer))
+	newest := &b.audio[len(b.audio)-1]
+	end, maxDelay := newest.End, b.maxDelay
+	if count := len(b.video); count > 0 && newest.EndPoint().Sub(b.video[count-1].EndPoint()) > 0 && b.video[count-1].EndPoint().Sub(b.findPoint()) > 0 {
+		end, maxDelay = b.video[count-1].End, ladder.MaxTarget // Video is not worth exceeding the budget.
+	}
+	overdue := max(newest.Captured+end-newest.Start+b.Pacer.OverdueAge(), b.arrivalTime, b.clock, b.toWallTime(end-lowBuffer))
 	position := b.position + time.Duration(float64(overdue-b.clock)*b.rate)
-	if b.rate == drainingRate || overdue >= now || position >= b.audio[0].End {
+	if b.rate == drainingRate || overdue >= now || position >= min(end, b.audio[0].End) {
 		return
 	}
-	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > b.maxDelay {
+	if b.delay+time.Duration(float64(b.audio[0].End-position)*(1/drainingRate-1)) > maxDelay {
 		return
 	}
 	b.changeRate(overdue, drainingRate)
@@ -329,9 +342,9 @@ func (b *Buffer) tryStart(now time.Duration) {
 		for ; len(b.video) > 0 && b.precedesVideo(first) && first+1 < len(b.audio); first++ {
 			position = b.audio[first+1].Start
 		}
-		// With a reserve the target is known, and a slow link would take long to deliver its backlog.
+		// A link that needs a reserve would take long to deliver its backlog.
 		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && !b.precedesVideo(first)
-		if !b.IsLive && (!b.Pacer.KeepsReserve || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
+		if !b.IsLive && (b.Pacer.Reserve == 0 || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
 			return
 		}
 	}

@@ -31,6 +31,15 @@ func newFixture() *fixture {
 	f := new(fixture)
 	f.Buffer = New(f, 700*time.Millisecond)
 	f.IsLive = true
+	f.Pacer.ObserveArrival(0, arrivalAge)
+	return f
+}
+
+// newAdaptiveFixture has no minimum delay.
+func newAdaptiveFixture() *fixture {
+	f := new(fixture)
+	f.Buffer = New(f, 0)
+	f.IsLive = true
 	return f
 }
 
@@ -64,20 +73,37 @@ func (f *fixture) receive(from, until uint64, age time.Duration, tracks ...media
 	}
 }
 
-func TestLateVideoIsShownFromItsArrival(t *testing.T) {
+func TestLateVideoSlowsTheAudioBrieflyAndIsShownFromItsArrival(t *testing.T) {
 	f := newFixture()
 	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
 	f.receive(5, 7, arrivalAge, media.TrackAudio)
-	f.AddVideo(1850*time.Millisecond, buildPart(media.VideoTrack(0), 5))
-	f.receive(7, 9, arrivalAge, media.TrackAudio)
-	f.Close(2300 * time.Millisecond)
+	f.AddAudio(1900*time.Millisecond, buildPart(media.TrackAudio, 7))
+	f.AddVideo(1950*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+	f.Close(1960 * time.Millisecond)
 
-	expected := Span{media.VideoTrack(0), 5, 1850 * time.Millisecond, 1900 * time.Millisecond, 1150 * time.Millisecond, 1200 * time.Millisecond, 700 * time.Millisecond}
-	assert.Equal(t, expected, f.video[len(f.video)-1])
-	for index, span := range f.audio {
-		assert.Equal(t, time.Duration(index)*partDuration+700*time.Millisecond, span.Start, "audio does not wait for video")
+	// The last lowBuffer of video played at half speed. By 1,850 ms the audio had continued without it.
+	last := f.video[len(f.video)-1]
+	assert.Equal(t, 1950*time.Millisecond, last.Start)
+	assert.InDelta(t, 1100, last.MediaStart.Milliseconds(), 30)
+	for position := 1; position < len(f.audio); position++ {
+		assert.Equal(t, f.audio[position-1].End, f.audio[position].Start, "audio does not stop for video")
+		assert.LessOrEqual(t, f.audio[position].Delay, 700*time.Millisecond+lowBuffer)
 	}
-	assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs)
+}
+
+func TestChunksPlayAsTheirPart(t *testing.T) {
+	f := newFixture()
+	for frame := range time.Duration(50) {
+		chunk := Part{Track: media.TrackAudio, Index: uint64(frame / 5), Start: frame * partDuration / 5, End: (frame + 1) * partDuration / 5, Captured: frame * partDuration / 5}
+		f.AddAudio(chunk.Captured+arrivalAge, chunk)
+		chunk.Track = media.VideoTrack(0)
+		f.AddVideo(chunk.Captured+arrivalAge, chunk)
+	}
+	f.Close(2450 * time.Millisecond)
+	for index := range uint64(8) {
+		part := buildPart(media.VideoTrack(0), index)
+		assert.Equal(t, Span{part.Track, index, part.Start + f.Delay(), part.End + f.Delay(), part.Start, part.End, f.Delay()}, f.video[index])
+	}
 }
 
 func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
@@ -224,36 +250,39 @@ func (f *fixture) receivePaced(count uint64, findAge func(index uint64) time.Dur
 }
 
 func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
-	f := newFixture()
+	f := newAdaptiveFixture()
 	f.receivePaced(300, func(index uint64) time.Duration {
 		if index%15 == 14 {
-			return arrivalAge + 120*time.Millisecond
+			return arrivalAge + 15*time.Millisecond
 		}
 		return arrivalAge
 	})
 	for _, span := range f.audio {
-		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		require.InDelta(t, 550, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
 	}
 }
 
-func TestHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
-	f := newFixture()
+func TestAnnouncedHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
+	f := newAdaptiveFixture()
 	f.receivePaced(100, func(index uint64) time.Duration {
+		if f.Pacer.Reserve = 0; index >= 39 && index < 65 {
+			f.Pacer.Reserve = ladder.HandoverReserve
+		}
 		if index == 50 {
-			return arrivalAge + 400*time.Millisecond
+			return arrivalAge + 430*time.Millisecond
 		}
 		return arrivalAge
 	})
 	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
-	for _, span := range f.audio[60:] {
-		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	for _, span := range f.audio[80:] {
+		require.InDelta(t, 550, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
 	}
 }
 
-func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
+func TestDelayIsNormalSoonAfterAFault(t *testing.T) {
 	const firstFaultIndex, faultEndIndex = 50, 150
 	for seed := range uint64(200) {
-		f, random := newFixture(), rand.New(rand.NewPCG(seed, 5))
+		f, random := newAdaptiveFixture(), rand.New(rand.NewPCG(seed, 5))
 		f.receivePaced(250, func(index uint64) time.Duration {
 			if index >= firstFaultIndex && index < faultEndIndex {
 				return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
@@ -261,8 +290,12 @@ func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
 			return arrivalAge
 		})
 		for _, span := range f.audio {
-			if span.Start >= faultEndIndex*partDuration+arrivalAge+5*time.Second {
-				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+			recovered := span.Start - faultEndIndex*partDuration - arrivalAge
+			if recovered >= 5*time.Second {
+				require.Less(t, span.Delay, 830*time.Millisecond, "seed %d: delay of part %d", seed, span.Index)
+			}
+			if recovered >= 7*time.Second {
+				require.InDelta(t, 550, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
 			}
 		}
 	}
