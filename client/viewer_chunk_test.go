@@ -71,8 +71,17 @@ func (e *mockEdge) serveChunks(ctx context.Context, request push.Request, send f
 		}
 		cursors[track] = mockCursor{from, max(from*mockFramesPerPart, after.NextFrame)}
 	}
+	video, _ := request.VideoTrack()
+	isAdaptive := e.adapts && request.MaxRendition != 0
+	if isAdaptive {
+		send(push.Switch{Track: max(video, media.TrackAudio), Reason: push.SwitchStart, Index: cursors[video].nextIndex})
+	}
 	for nextEntry, hasMoved := request.From, false; ctx.Err() == nil; {
 		elapsed := time.Since(e.show.start) - time.Duration(e.chunkDelay.Load())
+		if suspension := e.suspension.Load(); suspension != nil && time.Now().Before(suspension[1]) {
+			time.Sleep(time.Until(suspension[1]))
+			continue
+		}
 		if e.isSilent.Load() || e.isCutOff.Load() {
 			if time.Sleep(push.HeartbeatInterval); !e.isSilent.Load() {
 				sendStatus()
@@ -80,6 +89,14 @@ func (e *mockEdge) serveChunks(ctx context.Context, request push.Request, send f
 			continue
 		}
 		var messages []push.Message
+		if next := media.Track(e.nextTrack.Load()); isAdaptive && next != 0 && next != max(video, media.TrackAudio) {
+			// The new track starts at the previous keyframe.
+			index := nextEntry - nextEntry%e.show.keyframeInterval
+			messages = append(messages, push.Switch{Track: next, Reason: push.SwitchCongestion, Index: index})
+			if request.Tracks, video = media.TrackSet(0).With(media.TrackAudio).With(next), next; next.IsVideo() {
+				cursors[next] = mockCursor{index, index * mockFramesPerPart}
+			}
+		}
 		for newest := uint64((elapsed - mockPipelineDelay) / mockPartDuration); ; nextEntry++ {
 			for track := range request.Tracks.All() {
 				messages = e.show.appendParts(messages, track, &cursors[track], nextEntry)
@@ -229,6 +246,23 @@ func TestViewerFollowsTheBandwidthWithChunks(t *testing.T) {
 		v.finish(40 * time.Second)
 		assert.Equal(t, client.Rung(1), v.rungs[len(v.rungs)-1])
 	})
+}
+
+func TestViewerCoversAnAnnouncedHandover(t *testing.T) {
+	for _, isStreamed := range []bool{false, true} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			edge := v.show.edges["a"]
+			first := edge.findNewestIndex() + 25
+			v.show.isStreamed, v.show.handoverIndexes = isStreamed, [2]uint64{first, first + 11}
+			v.play(0)
+			time.Sleep(time.Until(v.show.findArrival(first+10)) + time.Millisecond)
+			edge.suspension.Store(&[2]time.Time{time.Now(), time.Now().Add(430 * time.Millisecond)})
+			v.finish(8 * time.Second)
+			assertGapAtMost(t, 0, v.audio)
+			assertGapAtMost(t, 0, v.video)
+			assert.InDelta(t, v.measureDelay(v.audio[20]), v.measureDelay(v.audio[len(v.audio)-1]), float64(40*time.Millisecond))
+		})
+	}
 }
 
 func TestViewerWithOnlyOnPartReceivesEveryPartWhole(t *testing.T) {

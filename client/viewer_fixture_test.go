@@ -63,6 +63,8 @@ type mockShow struct {
 	silentIndex uint64
 	// isStreamed makes the edges send chunks.
 	isStreamed bool
+	// The entries in the range handoverIndexes announce a handover.
+	handoverIndexes [2]uint64
 }
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
@@ -94,6 +96,9 @@ type mockEdge struct {
 	partDelay atomic.Int64
 	// lacksChunks makes the edge one of an earlier release. repeatsFrame makes it resume one frame early.
 	lacksChunks, repeatsFrame bool
+	// adapts makes the edge accept adapt. It does not see the path, as behind a proxy, and switches only to nextTrack.
+	adapts    bool
+	nextTrack atomic.Uint32
 	// chunkDelay is added to the arrival of each chunk and entry, in ns.
 	chunkDelay atomic.Int64
 	// admit, if set, may answer a new join in place of the session.
@@ -158,6 +163,7 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 	if s.noAudioIndexes[0] <= index && index < s.noAudioIndexes[1] {
 		entry.Tracks = entry.Tracks[1:]
 	}
+	entry.IsHandoverDue = s.handoverIndexes[0] <= index && index < s.handoverIndexes[1]
 	entry.NextEventSequence = index/mockEventInterval + 2
 	if index%mockEventInterval == 0 {
 		entry.Events = []media.Event{{Sequence: index/mockEventInterval + 1, ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
@@ -277,6 +283,9 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			return
 		}
 		writer.Header().Set("Content-Encoding", "gzip")
+		if entries[len(entries)-1].IsHandoverDue {
+			writer.Header().Set(push.HeaderHandover, "1")
+		}
 		if e.isWithdrawn(track) {
 			writer.Header().Set(push.HeaderWithdrawn, "1")
 		}
@@ -335,7 +344,7 @@ func (e *mockEdge) isWithdrawn(track media.Track) bool {
 func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
-		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(),
+		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(), Adapts: e.adapts,
 		Position: &push.Position{
 			Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, CaptureTimeMicroseconds: newest.CaptureTime.UnixMicro(),
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,

@@ -42,6 +42,7 @@ type viewing struct {
 	edgeURLs        []string
 	eventIDs        []string
 	statuses        []int
+	pushCount       int
 	// frames has the numbers of the reported frames, by track.
 	frames [media.TrackCount][]uint64
 }
@@ -99,6 +100,8 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 			OnResponse: func(response client.ViewerResponse) {
 				if response.Kind == client.ViewerRequestSession {
 					v.statuses = append(v.statuses, response.Status)
+				} else if response.Kind == client.ViewerRequestPush {
+					v.pushCount++
 				}
 			},
 			OnRung:       func(rung client.Rung, _ time.Time) { v.rungs = append(v.rungs, rung) },

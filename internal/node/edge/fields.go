@@ -26,6 +26,7 @@ var (
 	fieldSilence   = httpserver.NewConstantField(push.HeaderFallback, "silence")
 	fieldHold      = httpserver.NewField(hls.HeaderHold, "1")
 	fieldWithdrawn = httpserver.NewField(push.HeaderWithdrawn, "1")
+	fieldHandover  = httpserver.NewField(push.HeaderHandover, "1")
 
 	fieldGzip       = httpserver.NewConstantField("Content-Encoding", "gzip")
 	fieldVary       = httpserver.NewConstantField("Vary", "Accept-Encoding")

@@ -65,6 +65,9 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	if (current.reachable &^ current.available).Contains(e.track) {
 		output.AddFields(fieldWithdrawn)
 	}
+	if newest := current.newest(); newest != nil && newest.entry.IsHandoverDue {
+		output.AddFields(fieldHandover)
+	}
 	return nil
 }
 

@@ -66,7 +66,7 @@ func (s Shard) EstimateSize(sc *scenario.Scenario) (hostCount, viewerCount int) 
 // EstimateViewerCores returns the CPU that an average viewer of sc costs its
 // generator, in cores. journal/load-generator.md has the measurements.
 func EstimateViewerCores(sc *scenario.Scenario) float64 {
-	const idealCost, emulatorCost, payloadCost, cappedPayloadCost = 220e-6, 400e-6, 500e-6, 2500e-6
+	const idealCost, emulatorCost, payloadCost, cappedPayloadCost, chunkCost = 220e-6, 400e-6, 500e-6, 2500e-6, 1000e-6
 	var total, viewerCount float64
 	for index, cohort := range sc.Viewers {
 		cost, count := idealCost+payloadCost*sc.Scale.Payload, float64(sc.NewAudience(index).ViewerCount())
@@ -74,6 +74,9 @@ func EstimateViewerCores(sc *scenario.Scenario) float64 {
 			cost += emulatorCost + cappedPayloadCost*sc.Scale.Payload // It handles each packet.
 		} else if network.RoundTrip+network.Jitter > 0 {
 			cost += emulatorCost
+		}
+		if cohort.Protocol != scenario.ProtocolHLS {
+			cost += chunkCost
 		}
 		total, viewerCount = total+cost*count, viewerCount+count
 	}
