@@ -266,17 +266,13 @@ func checkRegularShow(t *testing.T, run encoderRun, isImmediate bool) {
 }
 
 func TestShownFrameSurvivesTheLossOfTheOriginWithTheHost(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { checkSiteLoss(t, rand.New(rand.NewPCG(seed, 2))) })
-		})
-	}
+	runSeeds(t, func(t *testing.T, seed uint64) { checkSiteLoss(t, rand.New(rand.NewPCG(seed, 2))) })
 }
 
 // checkSiteLoss ends a show with the loss of the host and of one replica's chunk log, which is mostly the origin's. Half of the shows have other faults before.
+// In a quarter, the other replicas lose power at the same time, and another host continues the channel.
 func checkSiteLoss(t *testing.T, random *rand.Rand) {
-	runs, options := drawEncoderRuns(random)[:1], drawStreamingOptions(random)
+	runs, options, losesPower := drawEncoderRuns(random)[:1], drawStreamingOptions(random), random.IntN(4) == 0
 	options.isImmediate, options.demand[drawOne(random, nodeNames...)] = false, allTracks
 	c := newCluster(t, rand.New(rand.NewPCG(random.Uint64(), 0)), options)
 	if random.IntN(2) == 0 {
@@ -291,7 +287,17 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 		}
 		lost.crash(drawOne(random, 5*time.Second, 25*time.Second))
 		clear(lost.chunkLog)
+		for _, n := range c.nodes {
+			if losesPower {
+				n.crash(drawDuration(random, time.Second, 5*time.Second))
+			}
+		}
 	}}
+	if losesPower {
+		next := runs[0]
+		next.Transition, next.Jump = replaceHost, 0
+		runs = append(runs, next)
+	}
 	h.runShow(t, runs, 45*time.Second)
 	if last := c.findOrigin(); last == nil || last.origin.cutter.Session() == 0 {
 		t.Skip("two replicas have failed, and no host has continued the channel")
@@ -306,4 +312,25 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 	for _, n := range c.nodes {
 		require.Empty(t, n.chunkLog, "chunk log of %s", n.name)
 	}
+}
+
+// TestFailoverAtTheStartOfAShowMovesNoStreamedFrame lets the origin fail while its first entries are unsaved, so the next one chooses the offset again.
+func TestFailoverAtTheStartOfAShowMovesNoStreamedFrame(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		first, options := drawEncoderRuns(random)[0], drawStreamingOptions(random)
+		first.Duration, first.Jump, first.Lag = 3*time.Second, 0, 0
+		second := first
+		second.Transition, second.Duration = replaceHost, 6*time.Second
+		options.isImmediate, options.demand = true, map[string]media.TrackSet{"a": allTracks, "b": allTracks, "c": allTracks}
+		h := &host{cluster: newCluster(t, random, options)}
+		c := h.cluster
+		c.schedule(first.Duration+drawDuration(random, 100*time.Millisecond, 500*time.Millisecond), func() {
+			c.injectFault(3, drawDuration(random, time.Second, 4*time.Second), c.nodes[0])
+			c.schedule(250*time.Millisecond, func() { c.injectFault(6, drawDuration(random, 500*time.Millisecond, 3*time.Second), c.nodes[0]) })
+		})
+		h.runShow(t, []encoderRun{first, second}, 5*time.Second)
+		h.checkViewers(t)
+		h.checkChunks(t)
+	})
 }

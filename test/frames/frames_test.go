@@ -25,6 +25,7 @@ import (
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "the first seed")
 	tracesMessages = flag.Bool("trace-messages", false, "log each message of a host")
+	stopsAtFailure = flag.Bool("stop-at-failure", false, "run the seeds in order, up to the first that fails")
 	seedCount      = flag.Uint64("seeds", 150, "the number of seeds")
 )
 
@@ -32,12 +33,19 @@ var (
 const maxSkew = time.Second / 30
 
 func TestEveryAcknowledgedFrameIsRecordedOnceInOrderAndInSync(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		checkSchedule(t, rand.New(rand.NewPCG(seed, 0)), drawStreamingOptions(rand.New(rand.NewPCG(seed, 1))))
+	})
+}
+
+// runSeeds calls check in virtual time for each seed. With -stop-at-failure, it runs them in order up to the first that fails.
+func runSeeds(t *testing.T, check func(t *testing.T, seed uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				checkSchedule(t, rand.New(rand.NewPCG(seed, 0)), drawStreamingOptions(rand.New(rand.NewPCG(seed, 1))))
-			})
+			if !*stopsAtFailure {
+				t.Parallel()
+			}
+			synctest.Test(t, func(t *testing.T) { check(t, seed) })
 		})
 	}
 }

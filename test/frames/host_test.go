@@ -110,7 +110,7 @@ type host struct {
 	cluster *cluster
 	// maxBacklogBytes, unless it is 0, is so small that the publisher discards frames in an outage.
 	maxBacklogBytes int
-	// beforeLoss, if set, is called after the last frame. The host is then lost with its backlog.
+	// beforeLoss, if set, is called after the last frame of the first run. The host is then lost with its backlog.
 	beforeLoss func()
 	mutex      sync.Mutex
 	// frames has each track's frames in the order of their capture.
@@ -150,7 +150,7 @@ func (h *host) publish(runs []encoderRun) {
 	var decodeOrigin time.Time
 	for index, run := range runs {
 		switch previous := h.publisher; {
-		case index == 0:
+		case index == 0, h.beforeLoss != nil:
 			h.startPublisher()
 		case run.Transition == restartEncoder:
 			h.publisher.RemoveTracks()
@@ -175,12 +175,12 @@ func (h *host) publish(runs []encoderRun) {
 		}
 		h.cluster.logf("encoder run %+v", run)
 		h.runEncoder(index, run, time.Since(decodeOrigin))
-		decodeOrigin = decodeOrigin.Add(-run.Jump)
+		if decodeOrigin = decodeOrigin.Add(-run.Jump); index == 0 && h.beforeLoss != nil {
+			h.beforeLoss()
+			h.publisher.Close()
+		}
 	}
-	if h.beforeLoss != nil {
-		h.beforeLoss()
-		h.publisher.Close()
-	} else {
+	if h.beforeLoss == nil || len(runs) > 1 {
 		h.finishPublisher(h.publisher, true)
 	}
 	h.replaced.Wait()

@@ -172,6 +172,7 @@ func (c *Cutter) Tick(now time.Time) {
 	if now.Sub(c.session.expiredAt) >= expiryInterval {
 		c.session.expire(now, c.heardAt)
 		c.rescueLostParts()
+		c.abandonStalledParts(now)
 		c.expireRestored(now)
 	}
 	if c.streamAudio(); c.cutIdleTracks(now) {

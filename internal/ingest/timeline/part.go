@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -92,13 +93,33 @@ func (c *Cutter) rescueLostParts() {
 	})
 }
 
+// abandonStalledParts gives up each inherited part of which the host has resent only some frames for expiryInterval. The
+// host has discarded the others, or an earlier origin has acknowledged them in a backlog record that this one has not seen saved.
+func (c *Cutter) abandonStalledParts(now time.Time) {
+	var stalled []*videoPart
+	for _, ranges := range c.session.unsaved {
+		if part := ranges[0].part; part != nil && part.isInherited && slices.Contains(part.frames, nil) &&
+			slices.ContainsFunc(part.frames, func(source *frame) bool { return source != nil && now.Sub(source.arrivedAt) >= expiryInterval }) {
+			stalled = append(stalled, part)
+		}
+	}
+	slices.SortFunc(stalled, func(a, b *videoPart) int {
+		return cmp.Or(cmp.Compare(a.slot.index, b.slot.index), cmp.Compare(a.slot.track, b.slot.track))
+	})
+	for _, part := range stalled {
+		c.abandonPart(part)
+	}
+}
+
 // abandonPart leaves the slot of part empty, and makes its frames late.
 func (c *Cutter) abandonPart(part *videoPart) {
 	part.input.ranges = slices.DeleteFunc(part.input.ranges, func(named *frameRange) bool { return named == part.frameRange })
 	delete(c.session.unsaved, part.slot)
 	for _, source := range part.frames {
-		source.part = nil
-		c.markLate(source)
+		if source != nil {
+			source.part = nil
+			c.markLate(source)
+		}
 	}
 }
 

@@ -55,6 +55,8 @@ type fixture struct {
 	rejectsWebhooks atomic.Bool
 	// replicas maps the name of each running node to its *replica.Service.
 	replicas sync.Map
+	// observers maps the name of each node to the *chunkObserver of its latest process.
+	observers sync.Map
 }
 
 func newFixture(t *testing.T) *fixture { return newConfiguredFixture(t, func(*config.Node) {}) }
@@ -103,6 +105,9 @@ func (f *fixture) startServices(node *servicetest.Node) *Service {
 	hosts, err := New(node.Environment, replicas)
 	require.NoError(f, err)
 	replicas.IgnoreTestLoad(func(name string) bool { _, isRunning := f.replicas.Load(name); return isRunning })
+	observer := &chunkObserver{}
+	replicas.Observe(observer)
+	f.observers.Store(node.Self.Name, observer)
 	f.replicas.Store(node.Self.Name, replicas)
 	node.Run(func(ctx context.Context) error {
 		defer f.replicas.Delete(node.Self.Name)

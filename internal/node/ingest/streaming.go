@@ -16,12 +16,7 @@ const (
 )
 
 // ListStreamedTracks implements timeline.Streamer.
-func (s *show) ListStreamedTracks() media.TrackSet {
-	if tracks := s.origin.ListStreamedTracks(); tracks != 0 && s.isImmediate() {
-		return tracks
-	}
-	return 0
-}
+func (s *show) ListStreamedTracks() media.TrackSet { return s.origin.ListStreamedTracks() }
 
 // isImmediate reports whether viewers may get frames before they are saved.
 func (s *show) isImmediate() bool {

@@ -1,16 +1,15 @@
 package replication
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/plantedbug"
 )
 
 type plantedBug struct{ name, file, original, replacement string }
@@ -88,15 +87,7 @@ func requireViolations(t *testing.T, testName string, bugs []plantedBug) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			source, err := os.ReadFile(bug.file)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.original), "the source has changed: update plantedBugs")
-			editedPath, overlayPath := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(editedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: editedPath}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-
+			overlayPath := plantedbug.WriteOverlay(t, bug.file, bug.original, bug.replacement)
 			output, _ := runSimulationProcess(t, testName, 50_000, "-overlay", overlayPath)
 			_, violation, found := strings.Cut(string(output), "replay with ")
 			require.True(t, found, "the simulation missed the bug: %s", output)
