@@ -101,7 +101,7 @@ func (n *node) addRegionalServices() error {
 		return work
 	}
 	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run), sources...)
-	n.drainSteps = append(n.drainSteps, replicas.HandOverAll, replicas.LeaveRecoverySnapshots, relays.Drain)
+	n.drainSteps = append(n.drainSteps, replicas.AnnounceHandovers, replicas.HandOverAll, replicas.LeaveRecoverySnapshots, relays.Drain)
 	return n.addAPI()
 }
 

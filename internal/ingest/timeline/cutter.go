@@ -46,6 +46,8 @@ type Options struct {
 	GetAccessVersion func() uint64
 	// CountLiveRenditions, if set, returns how many renditions the origin takes live.
 	CountLiveRenditions func() int
+	// IsHandoverDue, if set, returns that field of the next entry.
+	IsHandoverDue func() bool
 	// IsSlotLost, if set, reports whether a slot of an earlier origin's entry can never be saved.
 	IsSlotLost func(track media.Track, index uint64) bool
 	// Acknowledge passes an outcome to the current session's host.

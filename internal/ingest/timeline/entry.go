@@ -91,6 +91,7 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
+	entry.IsHandoverDue = c.options.IsHandoverDue != nil && c.options.IsHandoverDue()
 	if c.options.CountLiveRenditions != nil && len(entry.Tracks) > 0 {
 		lowest := entry.Tracks[len(entry.Tracks)-1].Track
 		entry.IsShed = lowest.IsVideo() && c.options.CountLiveRenditions() <= lowest.Rendition()

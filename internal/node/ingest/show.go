@@ -69,7 +69,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
-		IsSlotLost: origin.IsSlotLost, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
+		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
 
@@ -158,4 +159,25 @@ func TestReleasePolicyAppliesToARunningShowUnlessItsHostIsOnANode(t *testing.T) 
 	started = f.startHost(func(options *host.Options) { options.Publisher.IsOnNode = true })
 	waitForChunks(false)
 	f.finishHost(started)
+}
+
+func TestEntriesAnnounceAGracefulHandover(t *testing.T) {
+	f := newSerialFixture(t, func(*config.Node) {})
+	started := f.startHost(nil)
+	f.waitForPartsAt("a", 3)
+	replicas, _ := f.replicas.Load("a")
+	replicas.(*replica.Service).AnnounceHandovers(t.Context())
+	replicas.(*replica.Service).HandOverAll(t.Context())
+	f.waitForParts(5)
+	f.finishHost(started)
+
+	entries := f.readEntries()
+	var announcedDuration time.Duration
+	for _, entry := range entries {
+		if entry.IsHandoverDue {
+			announcedDuration += entry.Duration
+		}
+	}
+	require.GreaterOrEqual(t, announcedDuration, 1600*time.Millisecond)
+	require.False(t, entries[0].IsHandoverDue || entries[len(entries)-1].IsHandoverDue)
 }

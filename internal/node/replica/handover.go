@@ -2,19 +2,45 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
+// handoverDelay is how long entries announce a planned handover. Players need it to grow their buffers for the pause.
+const handoverDelay = 2200 * time.Millisecond
+
+// updateHandoverDelay reports whether the node is leaving, and has announced that for less than handoverDelay.
+func (s *Service) updateHandoverDelay() bool {
+	isLeaving := s.isLeaving()
+	if s.isHandoverDue.Store(isLeaving); !isLeaving {
+		s.leavingSince = time.Time{}
+	} else if s.leavingSince.IsZero() {
+		s.leavingSince = time.Now()
+	}
+	return isLeaving && time.Since(s.leavingSince) < handoverDelay
+}
+
+// IsHandoverDue reports whether the node will soon hand over its origins.
+func (o *Origin) IsHandoverDue() bool { return o.service.isHandoverDue.Load() }
+
+// AnnounceHandovers starts the node's stop, and returns once its origins begin to hand over, or none is left.
+func (s *Service) AnnounceHandovers(ctx context.Context) {
+	s.stopUntil(ctx, func() bool { return !s.updateHandoverDelay() || s.machine.HasHandedOver() })
+}
+
 // HandOverAll hands over every origin, and returns when none is left or ctx ends.
 // Call it before the node stops.
-func (s *Service) HandOverAll(ctx context.Context) {
+func (s *Service) HandOverAll(ctx context.Context) { s.stopUntil(ctx, s.machine.HasHandedOver) }
+
+// stopUntil marks the node as stopping, and returns when isDone, which runs under s.mutex, holds or ctx ends.
+func (s *Service) stopUntil(ctx context.Context, isDone func() bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	periodic.Run(ctx, tickInterval, func() {
 		s.lock()
 		defer s.unlock()
-		if s.isStopping = true; s.machine.HasHandedOver() {
+		if s.isStopping = true; isDone() {
 			cancel()
 		}
 	})

@@ -81,11 +81,13 @@ type Service struct {
 	getDiskHealth func() store.Health
 	readCPUTime   func() time.Duration
 	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
-	videoCutoff  atomic.Uint64
-	background   *backgroundSender
-	ranges       *rangeSender
-	eventsQueued chan struct{}
-	queue        actionQueue
+	videoCutoff atomic.Uint64
+	// isHandoverDue is true while the node is leaving. Every show reads it.
+	isHandoverDue atomic.Bool
+	background    *backgroundSender
+	ranges        *rangeSender
+	eventsQueued  chan struct{}
+	queue         actionQueue
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
 	baselineChannels atomic.Pointer[map[string]bool]
 
@@ -115,6 +117,8 @@ type Service struct {
 	// waiters has a channel to close at the next status change of each channel.
 	waiters    map[string]chan struct{}
 	isStopping bool
+	// leavingSince is when the node was first seen to be leaving, or zero.
+	leavingSince time.Time
 	// cutoff is the time, in Unix milliseconds, before which parts have expired.
 	cutoff int64
 	pendingEffects
@@ -225,7 +229,7 @@ func (s *Service) tick() {
 	defer s.unlock()
 	s.updatePeers()
 	s.machine.SetNode(replication.NodeState{
-		Leaving: s.isLeaving(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
+		Leaving: s.isLeaving(), DelaysHandovers: s.updateHandoverDelay(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
 		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})

@@ -39,6 +39,8 @@ const (
 type NodeState struct {
 	// Leaving reports that the node is drained or about to stop.
 	Leaving bool
+	// DelaysHandovers keeps the origins of a node that is Leaving, while their viewers prepare for the pause.
+	DelaysHandovers bool
 	// DiskFull reports that video is refused for lack of space, and DiskBehind that live parts are queued.
 	DiskFull, DiskBehind bool
 	// EntryLag and VideoLag are the age of the oldest unflushed entry and part of a lowest rendition.
@@ -180,9 +182,11 @@ func (m *Machine) isDiskStalled() bool { return m.node.EntryLag > stalledDiskLag
 
 // mustGiveUpOrigins reports whether this node can save nothing in time, now or soon.
 func (m *Machine) mustGiveUpOrigins() bool {
-	return m.node.Leaving || m.node.DiskFull || m.isDiskStalled()
+	return m.node.Leaving && !m.node.DelaysHandovers || m.node.DiskFull || m.isDiskStalled()
 }
 
 // declinesLeadership reports whether this node should be an origin only as a last resort.
 // It then refuses handovers and campaigns late.
-func (m *Machine) declinesLeadership() bool { return m.mustGiveUpOrigins() || m.overloadShare > 0.25 }
+func (m *Machine) declinesLeadership() bool {
+	return m.node.Leaving || m.mustGiveUpOrigins() || m.overloadShare > 0.25
+}
