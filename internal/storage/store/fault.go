@@ -10,7 +10,7 @@ import (
 type Fault struct {
 	// FlushDelayMilliseconds is added to every flush.
 	FlushDelayMilliseconds int `json:"flush_delay_ms,omitempty"`
-	// WriteBytesPerSecond caps the throughput of both logs together.
+	// WriteBytesPerSecond caps the throughput of all logs together.
 	WriteBytesPerSecond int64 `json:"write_bytes_per_second,omitempty"`
 	// Full refuses video, as a disk does that has only its reserve left.
 	Full bool `json:"full,omitempty"`
