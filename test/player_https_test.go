@@ -35,6 +35,11 @@ func (w epochWriter) Write(data []byte) (int, error) {
 
 // startNAT forwards connections to destination. dropConnections silences the open ones without closing them.
 func startNAT(t *testing.T, destination string) (address string, dropConnections func()) {
+	return startForwarder(t, destination, new(net.Dialer).DialContext)
+}
+
+// startForwarder is startNAT with dial for the connections to destination.
+func startForwarder(t *testing.T, destination string, dial emulator.DialFunc) (address string, dropConnections func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -45,7 +50,7 @@ func startNAT(t *testing.T, destination string) (address string, dropConnections
 	}
 	go func() {
 		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
-			if outbound, err := net.Dial("tcp", destination); err == nil {
+			if outbound, err := dial(t.Context(), "tcp", destination); err == nil {
 				go copyData(inbound, outbound)
 				go copyData(outbound, inbound)
 			}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -10,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,18 +17,16 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
-	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 const mediaMTXConfig = `
 logLevel: warn
-rtsp: false
+rtmp: false
 hls: false
 srt: false
-rtmpAddress: %s
+rtspAddress: %s
+rtspTransports: [tcp]
 webrtcAddress: %s
 webrtcLocalUDPAddress: %s
 webrtcIPsFromInterfaces: false
@@ -39,11 +37,11 @@ paths:
 `
 
 // whepPage sends no candidate, and replaces the server's port by the relay's, so media can take no other path.
-const whepPage = `<!doctype html><body><video id="video" autoplay muted></video><script type="module">
+const whepPage = `<!doctype html><body><video id="video" autoplay></video><script type="module">
 	(await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks()[0].stop();
 	const peer = new RTCPeerConnection();
-	peer.addTransceiver("video", { direction: "recvonly" });
-	peer.ontrack = ({ track }) => { video.srcObject = new MediaStream([track]); };
+	for (const kind of ["video", "audio"]) peer.addTransceiver(kind, { direction: "recvonly" });
+	peer.ontrack = ({ streams }) => { video.srcObject = streams[0]; };
 	const offer = await peer.createOffer();
 	await peer.setLocalDescription(offer);
 	const response = await fetch("http://%s/live/show/whep", { method: "POST", headers: { "Content-Type": "application/sdp" }, body: offer.sdp });
@@ -102,26 +100,37 @@ func findFreeAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-// openMediaMTXPage plays a synthetic host from MediaMTX, which is as far from that host as the site west-1 is.
-func openMediaMTXPage(t *testing.T, source synthetic.Options, lastMile emulator.Conditions) *browser {
-	rtmpAddress, httpAddress, udpAddress := findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)
+// startLiveEncoder runs x264 on a picture with the wall time in the barcode of testdata/recorder.js. The synthetic
+// host is no fair source: with its filler NAL units, Chromium's WebRTC loses the rest of a GOP at each retransmission.
+func startLiveEncoder(t *testing.T, outputOptions string) {
+	filter := "settb=1/1000,setpts=RTCTIME/1000,drawbox=0:0:32:16:black:fill"
+	for bit := range 32 {
+		filter += fmt.Sprintf(",drawbox=%d:%d:4:4:white:fill:enable='mod(floor(round(t*1000)/%d),2)'", bit>>4*16+bit&3*4, bit>>2&3*4, int64(1)<<(31-bit))
+	}
+	encoder := exec.CommandContext(t.Context(), requireProgram(t, "ffmpeg"), strings.Fields("-nostdin -v error "+
+		"-f lavfi -i testsrc2=size=640x360:rate=30 -f lavfi -i sine=sample_rate=48000:samples_per_frame=480 -vf realtime,"+filter+",settb=1/30,setpts=N -r 30 "+
+		"-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -profile:v baseline -g 30 -b:v 2500k -maxrate 2500k -bufsize 1250k "+
+		"-b:a 64k -flush_packets 1 -max_interleave_delta 1 "+outputOptions)...)
+	encoder.Stderr = t.Output()
+	require.NoError(t, encoder.Start())
+	t.Cleanup(func() { _ = encoder.Wait() }) // The error reports the kill.
+}
+
+// openMediaMTXPage plays a live encoder from MediaMTX, which is as far from that encoder as the site west-1 is.
+func openMediaMTXPage(t *testing.T, lastMile emulator.Conditions) *browser {
+	rtspAddress, httpAddress, udpAddress := findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)
 	configPath := filepath.Join(t.TempDir(), "mediamtx.yml")
-	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, mediaMTXConfig, rtmpAddress, httpAddress, udpAddress), 0o600))
+	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, mediaMTXConfig, rtspAddress, httpAddress, udpAddress), 0o600))
 	server := exec.CommandContext(t.Context(), "mediamtx", configPath)
 	server.Stdout, server.Stderr = t.Output(), t.Output()
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 
 	uplink := emulator.NewLastMile(emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(20 * time.Millisecond)}})
-	options := host.Options{
-		Publisher: client.PublisherOptions{Channel: "show", StreamKey: "key", Dial: uplink.DialContext},
-		Source:    source, RTMPURLs: []string{"rtmp://" + rtmpAddress},
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	result := make(chan error)
-	go func() { result <- host.Run(ctx, options) }()
-	t.Cleanup(func() { cancel(); require.NoError(t, <-result) })
-	time.Sleep(5 * time.Second) // MediaMTX inspects an RTMP stream for 2 s before it offers it.
+	ingestAddress, _ := startForwarder(t, rtspAddress, uplink.DialContext)
+	time.Sleep(time.Second)
+	startLiveEncoder(t, "-c:a libopus -ac 2 -rtsp_transport tcp -f rtsp rtsp://"+ingestAddress+"/live/show")
+	time.Sleep(3 * time.Second)
 
 	relayPort := startDatagramRelay(t, udpAddress, lastMile)
 	page := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
@@ -136,12 +145,11 @@ func openMediaMTXPage(t *testing.T, source synthetic.Options, lastMile emulator.
 	return tab
 }
 
-// TestCompareWithWebRTC reports the figures of docs/players.md. WebRTC cannot carry the source's AAC, so it plays only the video.
+// TestCompareWithWebRTC reports the figures of docs/players.md.
 func TestCompareWithWebRTC(t *testing.T) {
 	if _, err := exec.LookPath("mediamtx"); err != nil || !*measure {
 		t.Skip("the comparison needs -measure and mediamtx")
 	}
-	source := synthetic.Options{VideoBitrates: []int{2_500_000}, AudioBitrate: 64_000}
 	for _, loss := range []float64{0, 0.01, 0.03} {
 		for _, name := range []string{"webrtc", "immediate", "saved"} {
 			t.Run(fmt.Sprintf("%s with loss %g", name, loss), func(t *testing.T) {
@@ -149,11 +157,12 @@ func TestCompareWithWebRTC(t *testing.T) {
 				lastMile.Loss = loss
 				var tab *browser
 				if name == "webrtc" {
-					tab = openMediaMTXPage(t, source, lastMile)
+					tab = openMediaMTXPage(t, lastMile)
 				} else {
 					running, channel := startSingleSite(t)
 					setRelease(t, running, name)
-					startHost(t, running, channel, func(options *host.Options) { options.Source = source })
+					gatewayURL := startGateway(t, running, findRegionalNode(running, "east"))
+					startLiveEncoder(t, "-c:a aac -f flv "+gatewayURL+"/live/show?key="+channel.StreamKey)
 					tab = startBrowser(t)
 					tab.openWatchPage(setLastMile(t, running, "west-1", lastMile), ownAudioOutput)
 				}
