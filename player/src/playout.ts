@@ -15,6 +15,8 @@ const RESUME_BUFFER = 230;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
 const LOW_BUFFER = 150 + RENDER_LEAD;
 const DRAINING_RATE = 0.5;
+/** At any rate but 1, time stretching reads this much further ahead. */
+const STRETCH_LEAD = 45;
 /** The first audio waits for video until JOIN_DEADLINE after the request to join, but for at least MIN_JOIN_WAIT. */
 const JOIN_DEADLINE = 1900;
 const MIN_JOIN_WAIT = 300;
@@ -90,7 +92,9 @@ export class Playout {
   #hasSkipped = false;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
+  /** When the last audio arrived, and playableLength just before. */
   #audioTime = 0;
+  #arrivalLength = 0;
   #removedUntil = 0;
   /** The position before which video is withheld after an error, and the backoff for the next error. */
   #videoResumePosition = -Infinity;
@@ -229,7 +233,7 @@ export class Playout {
     if (this.#waitingSince === Infinity || (this.hasStarted && isUnsteady)) {
       [this.#waitingSince, this.#waitingAge] = [now, age];
     }
-    this.#audioTime = now;
+    [this.#audioTime, this.#arrivalLength] = [now, this.playableLength];
     this.#audio.push(span);
     if (span.track === TRACK_AUDIO) this.#pendingAudio.push(span);
   }
@@ -331,6 +335,14 @@ export class Playout {
     // A target above MAX_DELAY must not slow timely audio into being late.
     const minRate = delay > MAX_DELAY - DRAINING_DELAY && delay < MAX_DELAY + DRAINING_DELAY ? 1 : 0;
     const rate = isDraining ? DRAINING_RATE : Math.max(this.pacer.updateRate(delay), minRate);
+    this.#setRate(rate);
+  }
+
+  /** Avoids a rate at which the element would read beyond the buffered audio. */
+  #setRate(requested: number): void {
+    const { element } = this.#options;
+    const lacksLead = Math.min(this.#arrivalLength, this.playableLength) < STRETCH_LEAD + RENDER_LEAD * (requested - 1);
+    const rate = !lacksLead || requested === 1 ? requested : requested > 1 ? 1 : DRAINING_RATE;
     if (rate !== element.playbackRate) element.playbackRate = rate;
   }
 

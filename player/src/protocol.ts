@@ -41,6 +41,8 @@ export interface SessionTrack {
 export interface Session {
   report_interval_ms?: number;
   budget_ms?: number;
+  /** True if the edge selects the rendition of a response with adapt. */
+  adapts?: boolean;
   edge: Edge;
   state: string;
   server_time_us: number;
@@ -106,6 +108,7 @@ export type Message =
   | { type: "part"; track: number; index: number; data: Bytes }
   | ({ type: "chunk" } & Chunk)
   | { type: "gap"; track: number; cause: number; from: number; to: number }
+  | { type: "switch"; track: number; index: number }
   | { type: "move"; url: string; site: string }
   | { type: "end"; reason: number };
 
@@ -259,6 +262,10 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
       return { type: "move", url: reader.readString(), site: reader.readRemaining().length > 0 ? reader.readString() : "" };
     case 7:
       return { type: "end", reason: reader.readByte() };
+    case 8: {
+      const [track, _reason] = [reader.readByte(), reader.readByte()];
+      return { type: "switch", track, index: reader.readVarint() };
+    }
     case TYPE_CHUNK:
       return { type: "chunk", ...readChunk(reader) };
     default:

@@ -19,7 +19,7 @@ import { EMPTY_INIT, fetchOk, NO_TRANSFER, StatusError, type Stream, type Stream
 
 const NO_FRAMES = { start: 0, end: 0, keyframe: false, offset: 0, frames: [] };
 
-function formatQuery({ hasAudio, video, start }: Stream): string {
+function formatQuery({ hasAudio, video, maxVideo, start }: Stream): string {
   const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
   const parameters = [
     `tracks=${tracks}&chunks=1&from=${start.from}`,
@@ -28,6 +28,8 @@ function formatQuery({ hasAudio, video, start }: Stream): string {
     video && `video_from=${start.videoFrom}`,
     video && start.alignToKeyframe && "align=keyframe",
     video && start.videoAfter && `video_after=${start.videoAfter}`,
+    maxVideo && `adapt=${TRACK_NAMES[maxVideo]}`,
+    maxVideo && start.isJoin && "join=1",
     start.maxBacklog && `max_backlog=${start.maxBacklog}`,
   ];
   return parameters.filter(Boolean).join("&");
@@ -93,6 +95,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
         return handleChunk(message);
       case "gap":
         return message.track === stream.video && message.cause !== CAUSE_KEYFRAME && stream.video && sink.onVideoGap(message.to);
+      case "switch":
+        return sink.onSwitch(message.track === TRACK_AUDIO ? 0 : message.track, message.index);
       case "move":
         return sink.onMove(message.url, message.site);
       case "end":

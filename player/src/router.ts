@@ -22,7 +22,7 @@ const MAX_REPLACEMENT_LAG = 100;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
 
-export type StreamTracks = Pick<Stream, "hasAudio" | "video">;
+export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo">;
 
 /** What the router reads from, and asks of, the viewer. */
 export interface RouterHost {
@@ -117,7 +117,10 @@ export class Router {
       role === "active" && hasPendingMove && now - roleTime >= MIN_MOVE_INTERVAL;
     if (this.streams.some(isMoveDue)) this.renewStreams(now);
     const carries = (stream: Stream, tracks: StreamTracks) =>
-      stream.hasAudio === tracks.hasAudio && stream.video === tracks.video && stream.edge.url === this.edge.url;
+      stream.hasAudio === tracks.hasAudio &&
+      stream.video === tracks.video &&
+      stream.maxVideo === tracks.maxVideo &&
+      stream.edge.url === this.edge.url;
     for (const stream of this.streams) {
       if (stream.role === "active" && !required.some((tracks) => carries(stream, tracks)))
         [stream.role, stream.roleTime] = ["retired", now];
@@ -135,7 +138,8 @@ export class Router {
       if (!stream && now < this.#retryTime) continue;
       // A stream that is retired from the start ends at the first keyframe of the required one.
       const interimVideo = stream || tracks.hasAudio ? 0 : host.selectInterimVideo(now, tracks.video);
-      if (interimVideo) this.#open(now, this.edge, { hasAudio: false, video: interimVideo }, "retired").isInterim = true;
+      if (interimVideo)
+        this.#open(now, this.edge, { hasAudio: false, video: interimVideo, maxVideo: 0 }, "retired").isInterim = true;
       stream ??= this.#open(now, this.edge, tracks, "active");
       stream.role = "active";
       hasAudio ||=
@@ -189,7 +193,7 @@ export class Router {
     const edge = target === "serving_edge" ? this.edge : this.#takeAlternate(target, prefersOtherRegion);
     if (target === "other_site" && edge === this.edge) return;
     this.#hedger.observeHedge(now);
-    this.#open(now, edge, { hasAudio: true, video: 0 }, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
+    this.#open(now, edge, { hasAudio: true, video: 0, maxVideo: 0 }, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
   }
 
   /** Takes note of an audio span. isFirstCopy is false if another stream has delivered it already. A late span ends no fault. */

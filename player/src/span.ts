@@ -29,12 +29,12 @@ export interface AudioSpan extends Span {
   discontinuity?: number;
 }
 
-/** Returns span without its first count frames, of which it must have more. */
-export function dropFrames<Kind extends Span>(span: Kind, count: number): Kind {
-  if (count === 0) return span;
+/** Returns the frames [from, to) of span, which must be at least one. */
+export function sliceFrames<Kind extends Span>(span: Kind, from: number, to = span.frames.length): Kind {
+  if (to - from === span.frames.length) return span;
   const { start, samples } = readSamples(span.data);
-  const keptStart = samples.slice(0, count).reduce((time, { duration }) => time + duration, start);
-  const data = encodeFragment(keptStart, samples.slice(count));
+  const sliceStart = samples.slice(0, from).reduce((time, { duration }) => time + duration, start);
+  const data = encodeFragment(sliceStart, samples.slice(from, to));
   return { ...span, ...readTiming(data, readTimescale(span.init.data)), data };
 }
 
@@ -45,6 +45,6 @@ export function trimAudio(span: AudioSpan, position: number): AudioSpan | undefi
   const frameCount = span.frames.length;
   const count = Math.round(((position - span.start) * frameCount) / (span.end - span.start));
   if (frameCount > 0 && count === frameCount) return undefined;
-  const trimmed = frameCount > 0 ? dropFrames(span, count) : { ...span, start: position };
+  const trimmed = frameCount > 0 ? sliceFrames(span, count) : { ...span, start: position };
   return { ...trimmed, captureTime: span.captureTime + trimmed.start - span.start };
 }

@@ -126,6 +126,8 @@ export interface StreamStart {
   alignToKeyframe: boolean;
   /** The value of max_backlog, or 0. */
   maxBacklog: number;
+  /** Lets an edge that adapts select the first rendition. */
+  isJoin: boolean;
   /** The values of audio_after and video_after, or "". */
   audioAfter: string;
   videoAfter: string;
@@ -141,7 +143,11 @@ export interface Stream {
   readonly channelUrl: string;
   readonly hasAudio: boolean;
   /** The video track, or 0. */
-  readonly video: number;
+  video: number;
+  /** The highest video track that the edge may select, or 0 if it selects none. */
+  readonly maxVideo: number;
+  /** True once the edge has selected one. */
+  hasSwitch?: boolean;
   readonly start: StreamStart;
   readonly meter: TransferMeter;
   readonly controller: AbortController;
@@ -198,5 +204,7 @@ export interface StreamSink {
   onVideo(span: Span, transfer: Transfer): void;
   /** The stream omits video up to the index to. */
   onVideoGap(to: number): void;
+  /** The edge continues the stream at index with the track video, or with none if that is 0. */
+  onSwitch(video: number, index: number): void;
   onMove(url: string, site?: string): void;
 }

@@ -1,7 +1,7 @@
 // Merges the video of overlapping streams into one decodable sequence, in which each frame occurs once. Times are in ms.
 import type { FrameTime } from "./fmp4.js";
 import { PART_DURATION } from "./planner.js";
-import { dropFrames, type Span, TOLERANCE } from "./span.js";
+import { type Span, sliceFrames, TOLERANCE } from "./span.js";
 import type { Stream } from "./stream.js";
 import type { VideoSpan } from "./video-queue.js";
 
@@ -59,7 +59,7 @@ export class VideoCursor {
     if (this.#isConnected(stream)) this.nextIndex = Math.max(this.nextIndex, span.chunk ? span.index : span.index + 1);
     if (!isNew) return undefined;
     if (span.chunk) this.nextPosition = span.chunk.nextPosition;
-    const frames = dropFrames(span, knownCount);
+    const frames = sliceFrames(span, knownCount);
     if (frames.keyframe) this.#reorderDelay = frames.offset;
     this.#ordinal += isContinuation ? 1 : 2;
     return { ...frames, start: frames.start + this.#reorderDelay, end: frames.end + this.#reorderDelay, ordinal: this.#ordinal };

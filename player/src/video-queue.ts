@@ -15,7 +15,7 @@ import {
 import { isNonIdrPicture } from "./h264.js";
 import { type Bytes, TRACK_ENTRIES, VIDEO_TIMESCALE } from "./protocol.js";
 import { RandomAccess } from "./random-access.js";
-import { type Span, TOLERANCE } from "./span.js";
+import { type Span, sliceFrames, TOLERANCE } from "./span.js";
 import type { TrackBuffer } from "./track-buffer.js";
 
 /** How far filler reaches ahead of the playhead. */
@@ -180,18 +180,34 @@ export class VideoQueue {
       this.ranges.push(range);
       return;
     }
-    const followsLast = !last || start >= last.end - TOLERANCE || (last.track !== TRACK_ENTRIES && followsFrame(span, last));
-    if (!isDecodable || !followsLast) return;
+    if (isDecodable) this.#restartDecoder(earlier, span, range, position);
+  }
+
+  /** Appends the frames of span that follow the appended video. earlier has the spans from its keyframe on. */
+  #restartDecoder(earlier: VideoSpan[], span: VideoSpan, range: VideoRange, position: number): void {
+    const [last, reorderDelay] = [this.ranges.at(-1), span.start - (span.frames[0]?.decodeTime ?? 0)];
+    const shownIndex = span.frames.findIndex(
+      ({ decodeTime }) =>
+        !last ||
+        decodeTime + reorderDelay >= last.end - TOLERANCE ||
+        (last.track !== TRACK_ENTRIES && decodeTime > last.decodeTime + TOLERANCE),
+    );
+    if (shownIndex < 0) return;
+    const hidden = [...earlier, ...(shownIndex > 0 ? [sliceFrames(span, 0, shownIndex)] : [])];
     const openGopStart = findOpenGopStart(earlier[0] ?? span);
     this.#randomAccess = openGopStart === undefined ? undefined : new RandomAccess();
-    const [preroll, fragment] = [earlier.flatMap((other) => this.#convertSpan(other) ?? []), this.#convertSpan(span)];
+    const preroll = hidden.flatMap((other) => this.#convertSpan(other) ?? []);
+    const fragment = this.#convertSpan(sliceFrames(span, shownIndex));
     if (!fragment) return;
-    range.start = Math.max(range.start, openGopStart ?? 0);
-    if (last) this.appendFiller(range.start, position);
+    range.start = Math.max((span.frames[shownIndex]?.decodeTime ?? 0) + reorderDelay, openGopStart ?? 0);
+    // Across a short gap the last picture stays, since filler would flash.
+    const isAdjacent = last !== undefined && last.track !== TRACK_ENTRIES && range.start - last.end <= MAX_FILLER_DURATION;
+    if (last && !isAdjacent) this.appendFiller(range.start, position);
+    const previous = this.#lastFragment;
     // An element decodes forward only in a seek, which interrupts the audio. So the frames
-    // since the keyframe are moved to just before span, where they are never shown.
-    if (earlier[0] && this.#lastFragment) this.#append(earlier[0].init, encodePreroll(this.#lastFragment, preroll, fragment));
-    this.#append(span.init, fragment);
+    // since the keyframe are moved to just before fragment, where they are never shown.
+    if (hidden[0] && previous) this.#append(hidden[0].init, encodePreroll(previous, preroll, fragment));
+    this.#append(span.init, isAdjacent && previous && !hidden[0] ? closeDecodeGap(previous, fragment) : fragment);
     this.ranges.push(range);
   }
 }

@@ -119,6 +119,7 @@ export class Viewer implements RouterHost {
   /** The newest audio part, and the value of audio_after. */
   #lastAudio: AudioSpan | undefined;
   #audioAfter = "";
+  #hasLiveChunks = false;
   #sessionTime = 0;
   /** When the first session arrived during the latest silence of all streams. */
   #sessionArrivalTime = 0;
@@ -200,26 +201,33 @@ export class Viewer implements RouterHost {
     const { playout } = this.#options;
     if (!this.#isClosed) {
       if (this.#canFallBack && this.#isPushBlocked(now)) {
-        this.protocol = "hls";
+        [this.protocol, this.ladder.edgeAdapts] = ["hls", false];
         this.router.closeStreams(() => true);
       }
       this.router.isInOutage &&= !playout.isPlaying;
-      const video = this.router.isInOutage ? 0 : this.#selectedVideo;
-      const isCombined = !video || this.protocol === "push-single" || (this.isPreloading && this.protocol === "push");
-      const separate = [
-        { hasAudio: false, video },
-        { hasAudio: true, video: 0 },
-      ];
       this.router.checkLiveness(now);
-      this.router.reconcile(now, isCombined ? [{ hasAudio: true, video }] : separate);
+      this.router.reconcile(now, this.#listRequiredStreams(now));
       if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
-    playout.isVideoInterrupted = this.#cursor.hasGap || !this.#isFed;
+    playout.isVideoInterrupted =
+      this.#cursor.hasGap || !(this.#isFed || this.router.streams.some(({ video, maxVideo }) => video && maxVideo));
     playout.pacer.reserve = this.#findReserve(now);
     playout.update(now);
     if (!playout.hasStarted) return;
     this.ladder.startPlayout();
     this.isPreloading = false;
+  }
+
+  #listRequiredStreams(now: number): StreamTracks[] {
+    const video = this.router.isInOutage ? 0 : this.#selectedVideo;
+    if (this.ladder.isDelegated(now) && !this.router.isInOutage && !this.isPreloading)
+      return [{ hasAudio: true, video, maxVideo: TRACK_VIDEO_0 + this.ladder.highest }];
+    const isCombined = !video || this.protocol === "push-single" || (this.isPreloading && this.protocol === "push");
+    if (isCombined) return [{ hasAudio: true, video, maxVideo: 0 }];
+    return [
+      { hasAudio: false, video, maxVideo: 0 },
+      { hasAudio: true, video: 0, maxVideo: 0 },
+    ];
   }
 
   /** Returns the buffer for the longest pause that the viewer foresees. */
@@ -320,6 +328,7 @@ export class Viewer implements RouterHost {
       videoFrom: Math.max(videoFrom, firstIndex),
       alignToKeyframe,
       maxBacklog,
+      isJoin: !planner.position.hasStarted,
       audioAfter: this.#audioAfter,
       videoAfter: alignToKeyframe ? "" : this.#cursor.nextPosition,
       listed: this.#listed,
@@ -384,8 +393,20 @@ export class Viewer implements RouterHost {
         [stream.nextVideo, this.#gapTime] = [to, performance.now()];
         playout.isLive ||= to >= this.nextAudio && this.#gapTime - this.audioResumeTime > 2 * PART_DURATION;
       },
+      onSwitch: (video, index) => this.#handleSwitch(performance.now(), stream, video, index),
       onMove: (url, site = "") => this.router.handleMove(stream, { url, site }),
     };
+  }
+
+  /** Follows the edge, which continues stream on another track. */
+  #handleSwitch(now: number, stream: Stream, video: number, index: number): void {
+    const isSelected = stream.role === "active" && stream.video === this.#selectedVideo;
+    // A stream that the ladder has left is replaced, and carries the audio until then.
+    if (isSelected) this.ladder.follow(now, video ? video - TRACK_VIDEO_0 : AUDIO_ONLY);
+    stream.hasSwitch = true;
+    if (video === stream.video && index === Math.max(stream.nextVideo, stream.start.videoFrom)) return;
+    [stream.video, stream.nextVideo, stream.hasVideoGap] = [video, index, true];
+    [stream.chunkTransfer, stream.isLate, stream.lateCount] = [NO_TRANSFER, false, 0];
   }
 
   #handleAudio(now: number, stream: Stream, span: AudioSpan): void {
@@ -407,7 +428,9 @@ export class Viewer implements RouterHost {
     }
     // The buffer adapts to a slower replacement while the stream that it replaces still delivers.
     const isReplacement = stream.role === "active" && span.end > span.start && span.track === TRACK_AUDIO;
-    if (stream.isLive && (frames || isReplacement)) playout.observeArrival(now, span.track, (frames ?? span).captureTime);
+    const awaitsVideo = (this.available & this.declaredVideo) !== 0 && this.#selectedVideo > 0 && !this.router.isInOutage;
+    playout.isLive ||= stream.isLive && isFirstCopy && !awaitsVideo;
+    if (stream.isLive && (frames || isReplacement)) this.#observeArrival(now, span, (frames ?? span).captureTime, hasWaited);
     if (!isFirstCopy) return;
     if (now - this.audioTime >= SILENCE_TIMEOUT) this.audioResumeTime = now;
     if (!isLate) this.timelyAudioTime = now;
@@ -417,8 +440,6 @@ export class Viewer implements RouterHost {
         this.#trackChange = { index: span.index, time: now };
       [this.nextAudio, this.#lastAudio] = [span.index + 1, span];
     }
-    if (stream.isLive)
-      playout.isLive ||= (this.available & this.declaredVideo) === 0 || !this.#selectedVideo || this.router.isInOutage;
     if (frames) this.#addAudio(now, frames);
     // A video stream that is silent while audio arrives has stalled.
     const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
@@ -426,6 +447,19 @@ export class Viewer implements RouterHost {
     if (video && this.#isAudioDelayedBy(now, video, span)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
     else if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
     this.update(now);
+  }
+
+  /** Passes a span of a live stream to the pacer, unless the join's backlog has delayed it. */
+  #observeArrival(now: number, span: Span, captureTime: number, hasWaited: boolean): void {
+    const { playout } = this.#options;
+    if (!playout.isLive && !playout.hasStarted) return;
+    if (span.chunk && !this.#hasLiveChunks) {
+      if (!hasWaited) return;
+      // The whole parts with which a join begins are older.
+      this.#hasLiveChunks = true;
+      playout.pacer.restart();
+    }
+    playout.observeArrival(now, span.track, captureTime);
   }
 
   #addAudio(now: number, span: AudioSpan): void {
@@ -458,14 +492,16 @@ export class Viewer implements RouterHost {
     stream.isLive ||= stream.nextVideo > 0 && hasWaited && span.index + MAX_LIVE_PARTS > this.nextAudio;
     stream.nextVideo = Math.max(stream.nextVideo, span.chunk ? span.index : span.index + 1);
     this.router.observeVideo();
+    // An edge of an earlier release ignores adapt.
+    if (stream.maxVideo && !stream.hasSwitch && stream.role === "active") this.ladder.edgeAdapts = false;
     const [isSelected, hasHole] = [span.track === this.#selectedVideo, cursor.hasHoleBefore(span)];
     // After a hole, the first keyframe of any rendition is used.
     const startsInterim = stream.isInterim === true && cursor.track === 0;
     const isSwitch = span.track !== cursor.track && span.keyframe && (isSelected || hasHole || startsInterim);
     const frames = cursor.advance(stream, span, isSwitch);
     if (stream.isLive && hasFrames && this.#lastAudio && span.track === cursor.track) {
-      playout.observeArrival(now, span.track, this.#lastAudio.captureTime + span.start - this.#lastAudio.start);
       playout.isLive = true;
+      this.#observeArrival(now, span, this.#lastAudio.captureTime + span.start - this.#lastAudio.start, hasWaited);
     }
     if (frames) {
       this.videoTime = now;
@@ -504,6 +540,7 @@ export class Viewer implements RouterHost {
   #abandonLateVideo(now: number, stream: Stream): void {
     const { playout } = this.#options;
     const [selected, next] = [this.#selectedVideo, Math.max(stream.nextVideo, stream.start.videoFrom)];
+    if (stream.maxVideo && this.ladder.isDelegated(now)) return;
     if (stream.controller.signal.aborted || (selected && stream.video > selected && (playout.hasStarted || stream.isInterim)))
       return;
     const [planner, speed] = [
@@ -537,7 +574,8 @@ export class Viewer implements RouterHost {
     if (!playout.accepts(this.#bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0)) onEnd(new Error("tracks changed"));
   }
 
-  #applyEdge({ edge, alternates, state, budget_ms }: Session): void {
+  #applyEdge({ edge, alternates, state, budget_ms, adapts }: Session): void {
+    this.ladder.edgeAdapts = adapts === true && this.protocol !== "hls";
     this.#options.playout.pacer.budget = budget_ms ?? 0;
     [this.#sessionTime, this.router.edge, this.degraded] = [performance.now(), edge, state === "degraded"];
     // During a fault, the order of the alternates records which ones have been tried.

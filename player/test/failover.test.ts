@@ -71,7 +71,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   };
   const router = new Router(host, edge, []);
   const requireVideo = (now: number, video: number): number[] => {
-    router.reconcile(now, [{ hasAudio: false, video }]);
+    router.reconcile(now, [{ hasAudio: false, video, maxVideo: 0 }]);
     return router.streams.map((stream) => stream.video);
   };
   requireVideo(0, 3);

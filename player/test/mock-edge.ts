@@ -142,6 +142,7 @@ export class MockEdges {
       state: "healthy",
       server_time_us: performance.now() * 1000,
       held_us: 0,
+      adapts: Boolean(this.push?.selectedTrack),
       report_interval_ms: this.reportInterval,
       position: this.isLive ? position : null,
       tracks: [

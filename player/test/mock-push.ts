@@ -85,6 +85,8 @@ export class MockPush {
   readonly moves = new Map<string, string>();
   /** The bits of the available tracks. */
   available = 0xff;
+  /** The track to which responses with adapt switch, from its previous keyframe. With 0 the edge does not adapt. */
+  selectedTrack = 0;
 
   readonly responses: { channel: string | undefined; signal: AbortSignal }[] = [];
 
@@ -101,7 +103,8 @@ export class MockPush {
       return { track: TRACK_NAMES.indexOf(name), index, frame: Math.max(index * PART_FRAMES, resumeFrame) };
     });
     const codec = new TextEncoder().encode(FILLER_INIT.codec);
-    const messages = cursors.map(({ track }) => encodeMessage(3, [track, 1, codec.length], [...codec, ...FILLER_INIT.data]));
+    const encodeInit = (track: number) => encodeMessage(3, [track, 1, codec.length], [...codec, ...FILLER_INIT.data]);
+    const messages = cursors.map(({ track }) => encodeInit(track));
     const closePart = (cursor: (typeof cursors)[number]) => {
       const [first, end] = [cursor.index * PART_FRAMES, (cursor.index + 1) * PART_FRAMES];
       if (cursor.frame > first && cursor.frame < end) messages.push(encodeChunk(cursor.track, cursor.frame, end));
@@ -110,7 +113,16 @@ export class MockPush {
       );
       cursor.frame = Math.max(cursor.frame, end);
     };
+    let adaptedTrack = 0;
+    const switchTrack = (track: number) => {
+      const index = nextEntry - (nextEntry % (GOP_FRAMES / PART_FRAMES));
+      const kept = cursors.splice(1).find((cursor) => cursor.track === track);
+      messages.push(encodeMessage(8, [track, 3, kept?.index ?? index, 0]), encodeInit(track));
+      if (track !== TRACK_AUDIO) cursors.push(kept ?? { track, index, frame: index * PART_FRAMES });
+      adaptedTrack = track;
+    };
     const writeDueMessages = (now: number) => {
+      if (query.has("adapt") && this.selectedTrack && this.selectedTrack !== adaptedTrack) switchTrack(this.selectedTrack);
       messages.push(encodeMessage(1, [now * 1000, 0, 0], [this.available]));
       for (; nextEntry * PART_DURATION + ENTRY_AGE <= now; nextEntry++) {
         messages.push(encodeEntry(nextEntry));

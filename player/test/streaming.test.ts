@@ -83,6 +83,39 @@ for (const protocol of ["push", "push-single"] as const) {
   });
 }
 
+test("an edge that adapts changes the rendition within one response", async (context) => {
+  const adapting = Object.assign(new MockPush(), { selectedTrack: TRACK_VIDEO_0 });
+  const { player, element, edges, push, advanceTime, assertCompleteFrames } = await startPlayer(context, "auto", adapting);
+  await advanceTime(500);
+  push.selectedTrack = TRACK_VIDEO_0 + 1;
+  await advanceTime(300);
+  assert.equal(listFrames(element.source.video.appended).at(-1)?.track, TRACK_VIDEO_0 + 1);
+  assertCompleteFrames(MAX_CHUNK_AGE);
+  for (const [track, rung] of [
+    [TRACK_AUDIO, "audio-only"],
+    [TRACK_VIDEO_0 + 1, "v1"],
+    [TRACK_VIDEO_0, "v0"],
+  ] as const) {
+    push.selectedTrack = track;
+    await advanceTime(2100);
+    assert.equal(player.status.rung, rung);
+  }
+  assertCompleteFrames(MAX_CHUNK_AGE, ["audio"]);
+  assert.equal(edges.requests.length, 2);
+});
+
+test("the player selects the rendition after a move to an edge that does not adapt", async (context) => {
+  const adapting = Object.assign(new MockPush(), { selectedTrack: TRACK_VIDEO_0 });
+  const { player, push, advanceTime, assertCompleteFrames } = await startPlayer(context, "auto", adapting);
+  push.selectedTrack = 0;
+  push.moves.set("west-1", "http://west-2");
+  await advanceTime(1000);
+  push.available &= ~(1 << TRACK_VIDEO_0);
+  await advanceTime(3000);
+  assert.equal(player.status.rung, "v1");
+  assertCompleteFrames(MAX_CHUNK_AGE);
+});
+
 function countRequests(edges: MockEdges, path: string): number {
   return edges.requests.filter(({ pathname }) => pathname === `/live/${path}`).length;
 }

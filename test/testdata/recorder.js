@@ -20,6 +20,7 @@ function recordFrames(video) {
   const context = new OffscreenCanvas(32, 16).getContext("2d", { willReadFrequently: true });
   const recordFrame = (_, { expectedDisplayTime, mediaTime, height }) => {
     video.requestVideoFrameCallback(recordFrame);
+    if (video.readyState < video.HAVE_CURRENT_DATA && video.srcObject) return;
     const audioTime = video.currentTime * 1000 + (expectedDisplayTime - performance.now()) * video.playbackRate;
     // Drawing the element would scale the first picture after the slate to the slate's size.
     const picture = new VideoFrame(video);
