@@ -293,33 +293,6 @@ func FuzzScanSegment(f *testing.F) {
 	})
 }
 
-// BenchmarkOpen replays 100 channels of 3 minutes, with three renditions, into a Machine.
-func BenchmarkOpen(b *testing.B) {
-	const channelCount, entryCount = 100, 900
-	options := buildOptions(b.TempDir())
-	s := startStore(b, options)
-	for offset := range entryCount {
-		for channel := range channelCount {
-			for _, track := range []media.Track{media.TrackIndex, media.VideoTrack(0), media.VideoTrack(1), media.VideoTrack(2)} {
-				write := replication.Write{Kind: replication.WritePart, Stream: replication.StreamID{Channel: fmt.Sprint("ch", channel)}}
-				write.Record = replication.NewRecord(replication.Slot{Index: uint64(offset), Track: track}, []byte("part"), 1)
-				write.Saved = true
-				require.True(b, s.Enqueue(write, PriorityLowestRendition))
-			}
-		}
-		for range 4 * channelCount {
-			<-s.flushed
-		}
-	}
-	s.stop()
-	for b.Loop() {
-		opened, err := Open(options, replication.NewMachine("a", 1, nil).Restore)
-		require.NoError(b, err)
-		require.NoError(b, opened.lockFile.Close())
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*channelCount*entryCount*4), "ns/frame")
-}
-
 func TestTableOfATruncatedSegmentIsRebuilt(t *testing.T) {
 	options := buildOptions(t.TempDir())
 	intact, truncated := buildWrite(media.TrackVideo0, 0), buildWrite(media.TrackVideo0, 1)
