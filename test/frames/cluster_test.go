@@ -197,6 +197,7 @@ func (n *node) getStream() replication.StreamID {
 
 func (n *node) start(isNew bool) {
 	n.machine, n.startedAt = replication.NewMachine(n.name, n.random.Uint64(), n), time.Now()
+	n.machine.SetRangeSender(n)
 	// The store replays its index log before its media log.
 	for _, write := range slices.SortedStableFunc(slices.Values(n.writes), func(a, b replication.Write) int { return cmp.Compare(min(a.Track, 1), min(b.Track, 1)) }) {
 		write.Payload = nil

@@ -11,7 +11,7 @@ const (
 	// recordCost is the number of payload bytes that take as much CPU time as the handling of one record in a range.
 	recordCost = 8 << 10
 	// Repair may make the event loop later by lagBudget, and the flush of a live part by flushBudget.
-	lagBudget, flushBudget = 5 * time.Millisecond, 30 * time.Millisecond
+	lagBudget, flushBudget = 10 * time.Millisecond, 30 * time.Millisecond
 	// repairHeadroomFactor times the CPU time that backlog leaves unused is left unused by repair, so backlog goes first.
 	repairHeadroomFactor = 1.2
 	// repairGain is the relative growth of a rateLimit in a second while repair has no effect on live media. It falls at up to minHeadroom times that.
@@ -107,8 +107,9 @@ func (m *Machine) updateRepairRate(elapsed time.Duration) {
 		other.ranges.update(m.now, elapsed, other.MinRoundTrip+2*m.flushMeter.baseline)
 	}
 	idleShare := repairHeadroomFactor * m.cpu.getIdleTarget()
-	cpuHeadroom := min(m.lagMeter.measureHeadroom(m.node.Lag, lagBudget, elapsed, m.cpuLimit.isIdle), (1-idleShare-m.cpu.utilization)/0.25)
-	if m.isBusy() || m.isShedding() || m.now < m.yieldsUntil {
+	// The node may get less than its cores, as the last saturation has shown.
+	cpuHeadroom := min(m.lagMeter.measureHeadroom(m.node.Lag, lagBudget, elapsed, m.cpuLimit.isIdle), (1-idleShare-m.cpu.utilization/max(m.cpu.capacity, 1e-6))/0.25)
+	if m.isBusy() || m.isSaturated() || m.isShedding() || m.now < m.yieldsUntil {
 		cpuHeadroom = minHeadroom
 	}
 	diskHeadroom := m.flushMeter.measureHeadroom(max(m.node.EntryLag, m.node.VideoLag), flushBudget, elapsed, m.diskLimit.isIdle)
