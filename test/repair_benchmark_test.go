@@ -29,9 +29,10 @@ import (
 )
 
 var (
-	repairHistory = flag.Duration("repair-history", time.Minute, "time that BenchmarkRepair records before the loss of the disk")
-	repairTimeout = flag.Duration("repair-timeout", 30*time.Second, "time after the loss at which BenchmarkRepair measures an unfinished repair")
-	repairBinary  = flag.String("repair-binary", "", "release that BenchmarkRepair restarts the node with, as in an upgrade")
+	repairHistory    = flag.Duration("repair-history", time.Minute, "time that BenchmarkRepair records before the loss of the disk")
+	repairTimeout    = flag.Duration("repair-timeout", 30*time.Second, "time after the loss at which BenchmarkRepair measures an unfinished repair")
+	repairBinary     = flag.String("repair-binary", "", "release that BenchmarkRepair restarts the node with, as in an upgrade")
+	repairPeerBinary = flag.String("repair-peer-binary", "", "release that the peers of that node run")
 )
 
 // BenchmarkRepair restarts a follower on an empty disk while the shows continue. It reports the rate at which the
@@ -59,6 +60,15 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 	defer running.Stop()
 	repaired, _ := running.FindNode("dallas-regional-0")
 	peer, _ := running.FindNode("washington-regional-0")
+	restartOnEmptyDisk := func(name, release string) {
+		require.NoError(b, errors.Join(os.Remove(nodeBinary), os.Symlink(release, nodeBinary)))
+		require.NoError(b, running.Restart(b.Context(), name, launcher.DiskEmpty))
+		require.NoError(b, running.WaitUntilReady(b.Context(), name))
+	}
+	if *repairPeerBinary != "" {
+		restartOnEmptyDisk(peer.Name, *repairPeerBinary)
+		restartOnEmptyDisk("frankfurt-regional-0", *repairPeerBinary)
+	}
 
 	// The scenario has no fault, so its viewers must keep every promise throughout.
 	scenario, err := json.Marshal(map[string]any{
@@ -79,9 +89,7 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 	baselineStart := sumRegionalMetrics(running)
 	time.Sleep(baselineSeconds * time.Second)
 	baselineEnd, lostAt := sumRegionalMetrics(running), time.Now()
-	require.NoError(b, errors.Join(os.Remove(nodeBinary), os.Symlink(cmp.Or(*repairBinary, binary), nodeBinary)))
-	require.NoError(b, running.Restart(b.Context(), repaired.Name, launcher.DiskEmpty))
-	require.NoError(b, running.WaitUntilReady(b.Context(), repaired.Name))
+	restartOnEmptyDisk(repaired.Name, cmp.Or(*repairBinary, binary))
 	repairStart, readyAt := sumRegionalMetrics(running), time.Now()
 	isHealthy := false
 	for ; !isHealthy && time.Since(lostAt) < *repairTimeout; time.Sleep(100 * time.Millisecond) {
