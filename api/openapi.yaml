@@ -485,6 +485,8 @@ components:
         rtmp_urls: {type: array, items: {type: string}, description: The preferred URL comes first.}
         rtmps_urls: {$ref: "#/components/schemas/Names"}
         publish_urls: {type: array, items: {type: string}, description: For the native protocol.}
+        publish_url: {type: string, description: "The seller's page. In the response that sets the stream key, it ends with #key= and the key. Absent if no replica has an ingest_url."}
+        socket_urls: {type: array, items: {type: string}, description: For the native protocol over WebSocket. Absent if no replica has an ingest_url.}
         srt_urls: {type: array, items: {type: string}, description: "For an MPEG transport stream. Each ends with the stream key, or where the key belongs. Absent if no replica has an srt_url."}
         whip_urls: {type: array, items: {type: string}, description: "WHIP endpoints, whose bearer token is the stream key. Absent if no replica has an ingest_url."}
         watch_url: {type: string}
@@ -575,7 +577,7 @@ components:
         rtmps_url: {type: string, description: Required on regional nodes.}
         publish_url: {type: string, description: Required on regional nodes.}
         srt_url: {type: string, description: Optional on regional nodes.}
-        ingest_url: {type: string, description: "Optional on regional nodes. It serves WHIP, with the media on the UDP port of the same number."}
+        ingest_url: {type: string, description: "Optional on regional nodes. It serves the seller's page, its WebSocket, and WHIP with the media on the UDP port of the same number."}
         http_url: {type: string, description: Required on edges.}
         https_url: {type: string, description: Required on edges.}
         public_url: {type: string, description: The proxy or load balancer in front of an edge.}

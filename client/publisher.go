@@ -80,6 +80,9 @@ type PublisherOptions struct {
 	OnAcknowledgement func(Acknowledgement)
 	// OnOrigin reports the URL of each origin to which the publisher starts sending.
 	OnOrigin func(url string)
+	// OnTargetBitrate reports the origin's advice for all tracks together, in bit/s. An encoder
+	// that stays below it keeps its video live on a slow uplink. It can exceed the encoder's own setting.
+	OnTargetBitrate func(bitrate int)
 	// OnConnectionError reports a failed connection. The publisher connects again.
 	OnConnectionError func(url string, err error)
 }
@@ -107,7 +110,9 @@ type PublisherStats struct {
 	// OriginURL is empty while the publisher has no origin.
 	OriginURL string
 	// ConnectionError describes the latest failed connection, or is empty.
-	ConnectionError                             string
+	ConnectionError string
+	// TargetBitrate is the latest argument of OnTargetBitrate, or 0.
+	TargetBitrate                               int
 	RoundTrip                                   time.Duration
 	BacklogBytes                                int
 	WrittenFrames, SavedFrames, DiscardedFrames [media.TrackCount]uint64
@@ -162,8 +167,9 @@ type Publisher struct {
 	originHeardAt time.Time
 	replicaURLs   []string
 	seedCount     int
-	// connectionError is PublisherStats.ConnectionError.
+	// connectionError and targetBitrate are those of PublisherStats.
 	connectionError string
+	targetBitrate   int
 	takeoverState
 }
 
@@ -381,7 +387,7 @@ func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 func (p *Publisher) Stats() PublisherStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	stats := PublisherStats{BacklogBytes: p.backlog.bytes + p.backlog.heldBytes, ConnectionError: p.connectionError}
+	stats := PublisherStats{BacklogBytes: p.backlog.bytes + p.backlog.heldBytes, ConnectionError: p.connectionError, TargetBitrate: p.targetBitrate}
 	for track := range p.backlog.tracks {
 		queue, numbers := &p.backlog.tracks[track], &p.intake.numbers[track]
 		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = numbers.writtenCount, queue.savedCount, queue.discardedCount+numbers.skippedCount

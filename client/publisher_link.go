@@ -247,8 +247,15 @@ func (p *Publisher) readLane(link *nodeLink, lane publish.Lane, conn net.Conn) e
 		p.mutex.Lock()
 		reports, err = p.handleMessage(reports[:0], link, lane, message)
 		converted := p.convertNumbers(reports)
+		target, isTarget := message.(publish.TargetBitrate)
+		if isTarget = isTarget && link == p.active; isTarget {
+			p.targetBitrate = target.Bitrate
+		}
 		p.mutex.Unlock()
 		p.reportAcknowledgements(converted)
+		if isTarget && p.options.OnTargetBitrate != nil {
+			p.runCallback(func() { p.options.OnTargetBitrate(target.Bitrate) })
+		}
 		if err != nil {
 			return err
 		}

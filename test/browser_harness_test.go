@@ -83,6 +83,12 @@ const onlineScript = `Object.defineProperty(navigator, "onLine", {value: true});
 // startBrowser starts Chromium, which stops when the test ends. Its pages run testdata/recorder.js.
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
+	return startBrowserWithScript(t, onlineScript+recorderScript, extraOptions...)
+}
+
+// startBrowserWithScript starts Chromium, whose pages first run script.
+func startBrowserWithScript(t *testing.T, script string, extraOptions ...chromedp.ExecAllocatorOption) *browser {
+	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.Flag("mute-audio", false),
@@ -91,7 +97,7 @@ func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *b
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeTab)
-	_, err := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: onlineScript + recorderScript})
+	_, err := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script})
 	require.NoError(t, err)
 	return &browser{t, ctx}
 }

@@ -67,8 +67,9 @@ that ends is not restarted.`,
 func printClusterURLs(output io.Writer, running *launcher.Cluster, shows *demo.Demo) {
 	edgeURL := running.WithRole(cluster.RoleEdge)[0].HTTPURL
 	watched, publishURL := "CHANNEL", running.WithRole(cluster.RoleRegional)[0].RTMPURL+"/live/CHANNEL?key=STREAM_KEY"
+	pageURL := "the publish_url in the response to POST /v1/channels"
 	if shows != nil {
-		watched, publishURL = shows.Channels[0].ID, shows.OpenChannel.RTMPURLs[0]
+		watched, publishURL, pageURL = shows.Channels[0].ID, shows.OpenChannel.RTMPURLs[0], shows.OpenChannel.PublishURL
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
@@ -76,6 +77,9 @@ func printClusterURLs(output io.Writer, running *launcher.Cluster, shows *demo.D
 	fmt.Fprintf(table, "Player\t%s/watch/%s\n", edgeURL, watched)
 	fmt.Fprintf(table, "LL-HLS\t%s/live/%s/index.m3u8\n", edgeURL, watched)
 	fmt.Fprintf(table, "Publish\t%s\n", publishURL)
+	if pageURL != "" {
+		fmt.Fprintf(table, "Go live\t%s\n", pageURL)
+	}
 	if shows != nil {
 		fmt.Fprintf(table, "\tand watch it at %s/watch/%s\n", edgeURL, shows.OpenChannel.ID)
 	}

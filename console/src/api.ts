@@ -68,6 +68,7 @@ export interface Channel {
   budget_ms: number;
   replicas: string[];
   rtmp_urls: string[];
+  publish_url?: string;
   stream_key?: string;
   stream_key_id?: string;
 }
@@ -96,6 +97,7 @@ export interface ClusterNode {
   viewer_count?: number;
   hosts?: { channel: string }[];
   rtmp_url?: string;
+  ingest_url?: string;
   http_url?: string;
   https_url?: string;
   public_url?: string;

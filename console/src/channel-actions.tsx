@@ -11,41 +11,68 @@ export function rememberStreamKey(channel: Channel): void {
   keyResponses.set(channel.id, channel);
 }
 
-/** Every regional node accepts a host. Returns the URL at a ready one, preferably a replica, or else at the first replica. */
-function selectPublishUrl(channel: Channel, nodes: ClusterNode[]): string | undefined {
+/** Every regional node accepts a host. Returns the URL in field of a ready one, preferably a replica. */
+function selectNodeUrl(channel: Channel, nodes: ClusterNode[], field: "rtmp_url" | "ingest_url"): string | undefined {
   const replicas = channel.replicas.flatMap((name) => nodes.filter((node) => node.name === name));
-  const node = [...replicas, ...nodes].find((node) => node.rtmp_url && node.state === "ready" && !node.draining);
-  return node ? `${node.rtmp_url}/live/${channel.id}` : channel.rtmp_urls[0];
+  return [...replicas, ...nodes].find((node) => node[field] && node.state === "ready" && !node.draining)?.[field];
+}
+
+interface UrlFieldProps {
+  label: string;
+  name: string;
+  url: string;
+  /** The name of the copy button, if the URL is complete. */
+  copyName: string | undefined;
+}
+
+function UrlField({ label, name, url, copyName }: UrlFieldProps): JSX.Element {
+  const [copiedUrl, setCopiedUrl] = useState<string>();
+  const copyUrl = async (): Promise<void> => {
+    await navigator.clipboard.writeText(url);
+    setCopiedUrl(url);
+  };
+  return (
+    <>
+      <label class="muted" for={name}>
+        {label}
+      </label>
+      <input id={name} name={name} readOnly value={url} />
+      {copyName && <ActionButton name={copyName} label={copiedUrl === url ? "Copied" : "Copy"} run={copyUrl} />}
+    </>
+  );
 }
 
 function PublishUrl({ channel, nodes }: { channel: Channel; nodes: ClusterNode[] }): JSX.Element {
   const response = keyResponses.get(channel.id);
   const key = response?.stream_key_id === channel.stream_key_id ? response?.stream_key : undefined;
-  const [copiedUrl, setCopiedUrl] = useState<string>();
-  const shownUrl = `${selectPublishUrl(channel, nodes)}?key=${key ?? ""}`;
-  const copyUrl = async (): Promise<void> => {
-    await navigator.clipboard.writeText(shownUrl);
-    setCopiedUrl(shownUrl);
-  };
+  const [rtmpUrl, ingestUrl] = [selectNodeUrl(channel, nodes, "rtmp_url"), selectNodeUrl(channel, nodes, "ingest_url")];
+  const streamUrl = rtmpUrl ? `${rtmpUrl}/live/${channel.id}` : channel.rtmp_urls[0];
+  const pageUrl = ingestUrl ? `${ingestUrl}/publish/${channel.id}` : channel.publish_url?.split("#")[0];
   const replaceKey = async (): Promise<void> => {
     rememberStreamKey(await callApi<Channel>(`/v1/channels/${channel.id}/stream-key`, "POST"));
   };
   return (
-    <div class="publish">
-      <input aria-label="Publish URL" name="publish-url" readOnly value={shownUrl} />
-      {key && <ActionButton name="copy" label={copiedUrl === shownUrl ? "Copied" : "Copy"} run={copyUrl} />}
-      <ActionButton
-        name="key"
-        label={`New key for ${channel.id}`}
-        warning="A host with the old key is disconnected."
-        run={replaceKey}
-      />
-      <small class="muted">
-        {key
-          ? "Copy the publish URL now: a reload forgets its key."
-          : "The cluster does not store the key. Append yours to this URL, or set a new one to copy it whole."}
-      </small>
-    </div>
+    <>
+      {pageUrl && (
+        <div class="publish">
+          <UrlField label="Seller's page" name="page-url" url={`${pageUrl}#key=${key ?? ""}`} copyName={key && "copy-page"} />
+        </div>
+      )}
+      <div class="publish">
+        <UrlField label="RTMP" name="publish-url" url={`${streamUrl}?key=${key ?? ""}`} copyName={key && "copy"} />
+        <ActionButton
+          name="key"
+          label={`New key for ${channel.id}`}
+          warning="A host with the old key is disconnected."
+          run={replaceKey}
+        />
+        <small class="muted">
+          {key
+            ? "Copy a URL now: a reload forgets its key."
+            : "The cluster does not store the key. Append yours to a URL, or set a new one to copy it whole."}
+        </small>
+      </div>
+    </>
   );
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/browser"
 	"github.com/sobel-market/livedge/internal/ingest/srt"
 	"github.com/sobel-market/livedge/internal/ingest/whip"
 	"github.com/sobel-market/livedge/internal/node/controller"
@@ -91,6 +92,8 @@ type channelResponse struct {
 	RTMPURLs           []string        `json:"rtmp_urls"`
 	RTMPSURLs          []string        `json:"rtmps_urls"`
 	PublishURLs        []string        `json:"publish_urls"`
+	SocketURLs         []string        `json:"socket_urls,omitempty"`
+	PublishURL         string          `json:"publish_url,omitempty"`
 	SRTURLs            []string        `json:"srt_urls,omitempty"`
 	WHIPURLs           []string        `json:"whip_urls,omitempty"`
 	WatchURL           string          `json:"watch_url,omitempty"`
@@ -121,6 +124,8 @@ func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) cha
 			}
 			if node.IngestURL != "" {
 				response.WHIPURLs = append(response.WHIPURLs, whip.FormatURL(node.IngestURL, channel.ID))
+				response.SocketURLs = append(response.SocketURLs, browser.FormatSocketURL(node.IngestURL))
+				response.PublishURL = cmp.Or(response.PublishURL, browser.FormatPageURL(node.IngestURL, channel.ID, streamKey))
 			}
 		}
 	}

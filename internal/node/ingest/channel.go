@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/ingest/bitrate"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
@@ -96,7 +97,7 @@ func (c *channel) sendRoute(host *connection) {
 		origin, _ = c.service.replicas.FindOrigin(c.id)
 	}
 	route.URLs = c.service.listPublishURLs(c.id, origin)
-	host.send(route, 0)
+	host.send(c.service.convertRoute(host, route), 0)
 	host.answeredAt = time.Now()
 }
 
@@ -184,7 +185,7 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 			c.sendRoute(host)
 		}
 	case publish.Start:
-		host.start, host.credit = message, creditState{}
+		host.start, host.credit, host.advisor = message, creditState{}, bitrate.NewAdvisor(time.Now())
 		return c.startSession(host)
 	}
 	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() {
@@ -285,15 +286,16 @@ func (c *channel) claimOrigin(ctx context.Context, host *connection, claim publi
 	defer c.mutex.Unlock()
 	host.isClaiming = false
 	if notOrigin.Origin != "" && c.show == nil {
-		host.send(publish.Route{SelfURL: c.service.env.Self.PublishURL, URLs: c.service.listPublishURLs(c.id, notOrigin.Origin), Version: publish.Version}, 0)
+		route := publish.Route{SelfURL: c.service.env.Self.PublishURL, URLs: c.service.listPublishURLs(c.id, notOrigin.Origin), Version: publish.Version}
+		host.send(c.service.convertRoute(host, route), 0)
 	}
 }
 
-// findNodeNames returns the regional nodes whose publish URLs are urls, in that order.
+// findNodeNames returns the regional nodes that hosts know as urls, in that order.
 func findNodeNames(members *cluster.Members, urls []string) (names []string) {
 	nodes := members.WithRole(cluster.RoleRegional)
 	for _, url := range urls {
-		if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.PublishURL == url }); index >= 0 {
+		if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return hasHostURL(node, url) }); index >= 0 {
 			names = append(names, nodes[index].Name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/bitrate"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
@@ -39,6 +40,8 @@ type connection struct {
 	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
 	answeredAt time.Time
 	credit     creditState
+	// advisor follows the uplink since the latest Start. channel.mutex guards it.
+	advisor *bitrate.Advisor
 	// backlogConfigs apply to the frames on a video lane. channel.mutex guards them.
 	backlogConfigs [media.TrackCount]media.TrackConfig
 

@@ -105,7 +105,7 @@ func (s *show) close() {
 
 // handleMessage takes a message of the current session.
 func (s *show) handleMessage(from *connection, message publish.Message) error {
-	if from.hello.Lane == publish.LaneVideo {
+	if s.observeUplink(message); from.hello.Lane == publish.LaneVideo {
 		return s.handleVideoLaneMessage(from, message)
 	} else if from != s.host {
 		return nil
@@ -191,6 +191,7 @@ func (s *show) tick() bool {
 	s.applyEnd(now)
 	s.cutter.Tick(now)
 	s.grantCredit()
+	s.adviseBitrate()
 	s.events.expire(now)
 	if s.host != nil || s.cutter.IsLive() || !s.cutter.IsSettled() {
 		s.neededAt = now

@@ -4,14 +4,19 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/url"
+	"sync"
 
+	"github.com/sobel-market/livedge/internal/ingest/browser"
+	"github.com/sobel-market/livedge/internal/ingest/gateway"
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/ingest/srt"
 	"github.com/sobel-market/livedge/internal/ingest/whip"
+	"github.com/sobel-market/livedge/publisher"
 )
 
-// ListenForSources binds the node's optional SRT and WHIP listeners, and returns a function for each that serves it.
+// ListenForSources binds the node's optional srt_url and ingest_url, and returns a function for each that serves it.
 func (s *Service) ListenForSources() (services []func(context.Context) error, err error) {
 	if s.env.Self.SRTURL != "" {
 		_, address, err := s.parseListenURL(s.env.Self.SRTURL)
@@ -28,13 +33,14 @@ func (s *Service) ListenForSources() (services []func(context.Context) error, er
 		})
 	}
 	if s.env.Self.IngestURL != "" {
-		serveWHIP, err := s.listenForWHIP()
-		return append(services, serveWHIP), err
+		serveHTTP, err := s.listenForHTTP()
+		return append(services, serveHTTP), err
 	}
 	return services, nil
 }
 
-func (s *Service) listenForWHIP() (func(context.Context) error, error) {
+// listenForHTTP binds ingest_url, which serves WHIP, the seller's page and its WebSocket.
+func (s *Service) listenForHTTP() (func(context.Context) error, error) {
 	ingestURL, address, err := s.parseListenURL(s.env.Self.IngestURL)
 	if err != nil {
 		return nil, err
@@ -53,9 +59,19 @@ func (s *Service) listenForWHIP() (func(context.Context) error, error) {
 	}
 	return func(ctx context.Context) error {
 		defer server.Close()
+		var socketServer sync.WaitGroup
+		defer socketServer.Wait()
 		ctx, endSessions := context.WithCancel(ctx)
 		defer endSessions()
-		return s.env.ServeHTTP(ctx, listener, server.NewHandler(ctx, s.serveSource))
+		sockets, status := browser.NewListener(listener.Addr()), browser.NewStatusHandler((&sellerStatus{Service: s}).getStatus)
+		socketServer.Go(func() { gateway.Serve(ctx, sockets, s.serveNative) })
+		routes := http.NewServeMux()
+		routes.Handle("/", publisher.Handler())
+		routes.Handle("/whip/", server.NewHandler(ctx, s.serveSource))
+		routes.Handle("GET "+browser.SocketPath, sockets)
+		routes.Handle("GET /publish/{channel}/status", status)
+		routes.Handle("OPTIONS /publish/{channel}/status", status)
+		return s.env.ServeHTTP(ctx, listener, routes)
 	}, nil
 }
 

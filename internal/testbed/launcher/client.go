@@ -58,6 +58,8 @@ type Channel struct {
 	RTMPURLs  []string `json:"rtmp_urls"`
 	SRTURLs   []string `json:"srt_urls"`
 	WHIPURLs  []string `json:"whip_urls"`
+	// PublishURL is the seller's page.
+	PublishURL string `json:"publish_url"`
 }
 
 // CreateChannel creates a channel through the management API.

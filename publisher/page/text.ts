@@ -1,0 +1,86 @@
+// What the page tells the seller.
+import type { BroadcastStats, ChannelStatus, PublishErrorCode } from "../src/publisher";
+
+export type Notice = [title: string, detail: string];
+
+export const MISSING_KEY: Notice = [
+  "This link has no stream key",
+  "Open the whole link that you were given. It ends with #key= and the key.",
+];
+
+/** From this wait for acknowledgements on, in ms, viewers are about to stall. */
+const SLOW_SAVE_DELAY = 1500;
+
+const FAILURES: Record<PublishErrorCode, Notice> = {
+  unauthorized: ["This link does not let you go live", "Ask for a new one."],
+  "unknown-channel": ["This channel does not exist", "Ask for a new link."],
+  replaced: ["Another device has taken over this show", "You are no longer live."],
+  "invalid-media": ["The server refused the picture or the sound", "Try another camera or browser."],
+  "cluster-restored": ["The show was interrupted", "Go live again."],
+  unsupported: ["This browser cannot go live", "Use a current Chrome, Edge or Safari, with an https:// link."],
+  "encoder-failed": ["This device could not encode the show", "Go live again, or try another browser."],
+  closed: ["The show has stopped", "Go live again."],
+};
+
+export function describeFailure(error: unknown): Notice {
+  const { code, message } = error as { code?: PublishErrorCode; message?: string };
+  const [title, advice] = (code && FAILURES[code]) || FAILURES.closed;
+  return [title, `${advice} Cause: ${message ?? String(error)}.`];
+}
+
+/** Describes an error of getUserMedia. */
+export function describeDeviceError(error: unknown): Notice {
+  const { name, message } = error as Error;
+  switch (name) {
+    case "NotAllowedError":
+      return [
+        "Access to the camera or the microphone is denied",
+        "Allow both in the browser's settings for this site, and try again.",
+      ];
+    case "NotFoundError":
+    case "OverconstrainedError":
+      return ["The camera or the microphone was not found", "Connect both, and try again."];
+    case "NotReadableError":
+      return ["The camera or the microphone is in use", "Close the application that uses it, and try again."];
+  }
+  return ["The camera or the microphone did not start", `Cause: ${message}.`];
+}
+
+export interface UplinkHealth {
+  health: "good" | "weak" | "offline";
+  title: string;
+  detail: string;
+}
+
+export function describeUplink(stats: BroadcastStats): UplinkHealth {
+  const details = [];
+  if (stats.originUrl) details.push(`${(stats.videoBitrate / 1e6).toFixed(1)} Mbit/s`, `${Math.round(stats.roundTripMs)} ms`);
+  // That is over 2 s of the show at its full bitrate.
+  if (!stats.originUrl || stats.backlogBytes > stats.maxVideoBitrate / 4)
+    details.push(`${(stats.backlogBytes / 1e6).toFixed(1)} MB to upload`);
+  if (stats.discardedFrames > 0) details.push(`${stats.discardedFrames} frames not recorded`);
+  const detail = details.join(" · ");
+  if (!stats.originUrl) return { health: "offline", title: "No connection", detail };
+  const isWeak = stats.videoBitrate < 0.7 * stats.maxVideoBitrate || stats.saveDelayMs > SLOW_SAVE_DELAY;
+  return isWeak ? { health: "weak", title: "Weak connection", detail } : { health: "good", title: "Good connection", detail };
+}
+
+export function describeViewers(status: ChannelStatus | undefined): string {
+  if (typeof status?.viewer_count !== "number") return "Viewers unknown";
+  const count = status.viewer_count.toLocaleString("en") + (status.has_all_viewers ? "" : "+");
+  return `${count} ${count === "1" ? "viewer" : "viewers"}`;
+}
+
+/** Returns an event's JSON data as one line. */
+export function describeEventData(data: unknown): string {
+  const formatValue = (value: unknown) => (typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? ""));
+  if (typeof data !== "object" || data === null || Array.isArray(data)) return formatValue(data);
+  return Object.entries(data)
+    .map(([key, value]) => `${key}: ${formatValue(value)}`)
+    .join(", ");
+}
+
+export function formatDuration(milliseconds: number): string {
+  const seconds = Math.floor(milliseconds / 1000);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}

@@ -1,0 +1,52 @@
+// Reads the pictures of a video track.
+
+/** Chromium has this class in a page. It also delivers while the page is hidden. */
+declare const MediaStreamTrackProcessor:
+  | (new (init: {
+      track: MediaStreamTrack;
+    }) => { readable: ReadableStream<VideoFrame> })
+  | undefined;
+
+/** Calls onPicture, which must close its argument, for each picture of track until signal aborts or the track ends. */
+export async function readPictures(
+  track: MediaStreamTrack,
+  signal: AbortSignal,
+  onPicture: (picture: VideoFrame) => void,
+): Promise<void> {
+  if (typeof MediaStreamTrackProcessor === "undefined") return readFromElement(track, signal, onPicture);
+  const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
+  signal.addEventListener("abort", () => void reader.cancel());
+  for (let result = await reader.read(); !result.done; result = await reader.read()) onPicture(result.value);
+}
+
+async function readFromElement(
+  track: MediaStreamTrack,
+  signal: AbortSignal,
+  onPicture: (picture: VideoFrame) => void,
+): Promise<void> {
+  const video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
+  video.srcObject = new MediaStream([track]);
+  const readPicture = (now: number, { captureTime }: VideoFrameCallbackMetadata) => {
+    if (signal.aborted) return;
+    video.requestVideoFrameCallback(readPicture);
+    if (video.videoWidth > 0) onPicture(new VideoFrame(video, { timestamp: Math.round(1000 * (captureTime ?? now)) }));
+  };
+  video.requestVideoFrameCallback(readPicture);
+  signal.addEventListener("abort", () => {
+    video.srcObject = null;
+  });
+  await video.play().catch((error: unknown) => {
+    if (!signal.aborted) throw error;
+  });
+}
+
+/** Returns picture, or in its place an upright copy. An encoder would keep a rotation only as metadata, which H.264 lacks. */
+export function makeUpright(picture: VideoFrame): VideoFrame {
+  const { rotation, flip } = picture as { rotation?: number; flip?: boolean };
+  if (!rotation && !flip) return picture;
+  const canvas = new OffscreenCanvas(picture.displayWidth, picture.displayHeight);
+  canvas.getContext("2d")?.drawImage(picture, 0, 0);
+  const upright = new VideoFrame(canvas, { timestamp: picture.timestamp });
+  picture.close();
+  return upright;
+}

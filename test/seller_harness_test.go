@@ -1,0 +1,185 @@
+package e2e
+
+import (
+	"context"
+	_ "embed"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+//go:embed testdata/seller_devices.js
+var sellerDevicesScript string
+
+var sellerShowLength = flag.Duration("seller-show-length", 10*time.Minute, "length of TestSellerGoesLiveFromThePage with -measure")
+
+// sellerMarkInterval is MARK_INTERVAL of testdata/seller_devices.js, in ms.
+const sellerMarkInterval = 2000
+
+// sellerChannel is the response to POST /v1/channels.
+type sellerChannel struct {
+	launcher.Channel
+	SocketURLs []string `json:"socket_urls"`
+	Replicas   []string `json:"replicas"`
+}
+
+// createSellerChannel creates the channel "show" in region east, with settings.
+func createSellerChannel(t *testing.T, running *launcher.Cluster, settings map[string]any) (channel sellerChannel) {
+	t.Helper()
+	settings["id"], settings["region"] = "show", "east"
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels", settings, &channel))
+	return channel
+}
+
+// seller is a browser with the seller's page.
+type seller struct{ *browser }
+
+// startSeller starts Chromium with two of its own fake cameras, and grants access unless options say otherwise. Its pages run script.
+func startSeller(t *testing.T, script string, options ...chromedp.ExecAllocatorOption) seller {
+	t.Helper()
+	defaults := []chromedp.ExecAllocatorOption{
+		chromedp.Flag("use-fake-ui-for-media-stream", true), chromedp.Flag("use-fake-device-for-media-stream", "device-count=2,fps=30"),
+	}
+	const recordErrors = `globalThis.pageErrors = []; addEventListener("error", ({ message }) => pageErrors.push(message));
+		addEventListener("unhandledrejection", ({ reason }) => pageErrors.push(String(reason)));
+		addEventListener("securitypolicyviolation", ({ blockedURI }) => pageErrors.push(blockedURI));`
+	return seller{startBrowserWithScript(t, recordErrors+script, append(defaults, options...)...)}
+}
+
+func (s seller) open(pageURL string) {
+	s.t.Helper()
+	s.run(chromedp.Navigate("about:blank"), chromedp.Navigate(pageURL))
+	s.waitForText("#phase", "Not live")
+}
+
+func (s seller) click(selector string) {
+	s.t.Helper()
+	s.waitForElement(selector + ":enabled")
+	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+	defer cancel()
+	if err := chromedp.Do(ctx, chromedp.Click(chromedp.CSS(selector))); err != nil {
+		s.t.Fatalf("click %s: %v, on the page:\n%s", selector, err, evaluate[string](s.browser, "document.body.innerText"))
+	}
+}
+
+// goLive returns the time of the click, once the page shows that it is live.
+func (s seller) goLive() time.Time {
+	s.t.Helper()
+	clickedAt := time.Now()
+	s.click("#action")
+	s.waitForText("#phase", "LIVE")
+	return clickedAt
+}
+
+// endShow returns the page's counters once everything is saved.
+func (s seller) endShow() sellerStats {
+	s.t.Helper()
+	s.click("#action")
+	s.click("#confirmation-accept")
+	s.waitForText("#notice", "All of it is saved")
+	stats := s.readStats()
+	assert.Equal(s.t, stats.WrittenFrames, stats.SavedFrames)
+	assert.Empty(s.t, evaluate[[]string](s.browser, "pageErrors"))
+	return stats
+}
+
+// sellerStats has fields of the package's BroadcastStats.
+type sellerStats struct {
+	OriginURL       string  `json:"originUrl"`
+	VideoBitrate    int     `json:"videoBitrate"`
+	MaxVideoBitrate int     `json:"maxVideoBitrate"`
+	TargetBitrate   int     `json:"targetBitrate"`
+	BacklogBytes    int     `json:"backlogBytes"`
+	SaveDelay       float64 `json:"saveDelayMs"`
+	RoundTrip       float64 `json:"roundTripMs"`
+	WrittenFrames   int     `json:"writtenFrames"`
+	SavedFrames     int     `json:"savedFrames"`
+}
+
+func (s seller) readStats() sellerStats {
+	return evaluate[sellerStats](s.browser, "getBroadcastStats()")
+}
+
+// encodedPicture is an output of the page's encoder, which testdata/seller_devices.js records.
+type encodedPicture struct {
+	Time float64 `json:"time"`
+	Size int     `json:"size"`
+}
+
+func (s seller) listPictures() []encodedPicture {
+	return evaluate[[]encodedPicture](s.browser, "encodedPictures")
+}
+
+// measureBitrate returns the bit/s of the pictures in the two seconds before end.
+func measureBitrate(pictures []encodedPicture, end time.Time) (bitrate float64) {
+	for _, picture := range pictures {
+		if age := toMilliseconds(end) - picture.Time; age >= 0 && age < 2000 {
+			bitrate += float64(picture.Size) * 8 / 2
+		}
+	}
+	return bitrate
+}
+
+// startUplink returns the options with which a browser reaches the channel's replicas through uplink, and nothing else.
+func startUplink(t *testing.T, channel sellerChannel, uplink *emulator.LastMile) []chromedp.ExecAllocatorOption {
+	transport := &http.Transport{DialContext: uplink.DialContext}
+	t.Cleanup(transport.CloseIdleConnections)
+	forward := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: transport, ErrorLog: log.New(io.Discard, "", 0)}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !slices.ContainsFunc(channel.SocketURLs, func(socketURL string) bool { return strings.HasPrefix(socketURL, "ws://"+request.URL.Host+"/") }) {
+			http.Error(writer, "not a replica", http.StatusForbidden)
+			return
+		} else if request.Method != http.MethodConnect {
+			forward.ServeHTTP(writer, request)
+			return
+		}
+		node, err := uplink.DialContext(t.Context(), "tcp", request.URL.Host)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer node.Close()
+		host, _, err := http.NewResponseController(writer).Hijack()
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer host.Close()
+		_, _ = io.WriteString(host, "HTTP/1.1 200 OK\r\n\r\n") // A failure shows in the copies, which end with either connection.
+		go func() {
+			defer node.Close()
+			_, _ = io.Copy(node, host)
+		}()
+		_, _ = io.Copy(host, node)
+	}))
+	t.Cleanup(proxy.Close)
+	return []chromedp.ExecAllocatorOption{chromedp.ProxyServer(proxy.URL), chromedp.Flag("proxy-bypass-list", "<-loopback>")}
+}
+
+// listPacketTimes returns the decode time in seconds of each packet of a recording's stream, which is "a" or "v".
+func listPacketTimes(t *testing.T, recording, stream string) (times []float64) {
+	var timeBase float64
+	for line := range strings.Lines(runFFmpeg(t, "-copyts", "-i", recording, "-map", "0:"+stream, "-c", "copy", "-f", "framecrc", "-")) {
+		var decodeTime float64
+		if _, err := fmt.Sscanf(line, "0, %f,", &decodeTime); err == nil {
+			times = append(times, decodeTime/timeBase)
+		} else {
+			_, _ = fmt.Sscanf(line, "#tb 0: 1/%f", &timeBase) // Other comments do not match.
+		}
+	}
+	return times
+}
