@@ -221,6 +221,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	if now-v.audioTime >= failover.SilenceTimeout {
 		v.audioResumeTime = now
 	}
+	span.Index = max(span.Index, v.lastAudio.Index) // The bound of a chunk can be lower than the previous one.
 	v.lastAudio, v.audioTime, v.audioAge = span, now, stream.audioAge
 	if part.isChunk {
 		v.audioChunk = chunkPosition{part.after, part.Index}

@@ -48,7 +48,7 @@ func (v *playerViewer) run(ctx context.Context) {
 				return new(net.Dialer).DialContext(ctx, network, address)
 			},
 			Trace: client.ViewerTrace{
-				OnPart: v.handlePart, OnPlayed: v.handlePlayed, OnTimedEvent: v.handleEvent, OnState: func(edgeURL string, _ bool) { v.addToRoute(edgeURL) },
+				OnPart: v.handlePart, OnChunk: v.handleChunk, OnPlayed: v.handlePlayed, OnTimedEvent: v.handleEvent, OnState: func(edgeURL string, _ bool) { v.addToRoute(edgeURL) },
 			},
 		})
 		if !v.record.check("a viewer's options are valid", err == nil, "%s: %v", v.name, err) {
@@ -70,13 +70,27 @@ func (v *playerViewer) handlePart(part client.ViewerPart) {
 		return
 	}
 	samples, numbers := v.show.checkViewedPart(int(part.Track), part.Index, part.Data)
-	if part.Track != trackAudio && len(numbers) > 0 {
-		v.hostVideo[part.Index] = true
+	v.addFrames(part.Track, part.Index, samples, numbers)
+}
+
+func (v *playerViewer) handleChunk(chunk client.ViewerChunk) {
+	if len(chunk.Data) == 0 {
+		return
 	}
-	if part.Track == trackAudio && len(numbers) > 0 && len(numbers) == len(samples) {
+	samples, err := parseSamples(chunk.Data)
+	v.record.check("a chunk is well-formed CMAF", err == nil, "%s %s/%d: %v", v.name, chunk.Track, chunk.Index, err)
+	v.addFrames(chunk.Track, chunk.Index, samples, v.show.listFrameNumbers(int(chunk.Track), samples))
+}
+
+// addFrames records the host's frames among samples, which have numbers.
+func (v *playerViewer) addFrames(track client.Track, partIndex uint64, samples []sample, numbers []int) {
+	if track != trackAudio && len(numbers) > 0 {
+		v.hostVideo[partIndex] = true
+	}
+	if track == trackAudio && len(numbers) > 0 && len(numbers) == len(samples) {
 		const retainedCount = 100
-		v.offsets[part.Index] = time.Duration(samples[0].decodeTicks)*time.Second/time.Duration(v.show.encoding.sampleRate) - v.show.encoding.getDecodeTime(trackAudio, numbers[0])
-		maps.DeleteFunc(v.offsets, func(index uint64, _ time.Duration) bool { return index+retainedCount < part.Index })
+		v.offsets[partIndex] = time.Duration(samples[0].decodeTicks)*time.Second/time.Duration(v.show.encoding.sampleRate) - v.show.encoding.getDecodeTime(trackAudio, numbers[0])
+		maps.DeleteFunc(v.offsets, func(index uint64, _ time.Duration) bool { return index+retainedCount < partIndex })
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	// arrivalMargin is the buffer that is left when a recurring late span arrives.
 	// Audio is overdue when it is overdueMargin later than that.
 	arrivalMargin = 50 * time.Millisecond
-	overdueMargin = 15 * time.Millisecond
+	overdueMargin = 25 * time.Millisecond
 	// The target covers the arrivals in periodCount periods of periodDuration, except the
 	// ignoredCount worst: a late span that does not recur costs less than a high delay for
 	// all spans. So a fault stops raising the target about 3.2 s after its end.
