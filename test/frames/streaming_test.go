@@ -21,6 +21,8 @@ type streamingOptions struct {
 	isImmediate bool
 	// demand is that of each node's viewer.
 	demand map[string]media.TrackSet
+	// changesDemand draws other tracks for a viewer about every 2 s.
+	changesDemand bool
 	// disorderShare of the chunks between replicas is delayed by up to 300 ms, and a quarter as many are lost.
 	disorderShare float64
 	// maxChunkFlush is the longest flush of a chunk log.
@@ -37,6 +39,7 @@ func drawStreamingOptions(random *rand.Rand) streamingOptions {
 	for _, name := range nodeNames {
 		options.demand[name] = drawOne(random, 0, allTracks, allTracks, media.TrackSet(0).With(media.TrackAudio).With(media.TrackVideo0))
 	}
+	options.changesDemand = random.IntN(4) == 0
 	return options
 }
 
@@ -61,6 +64,9 @@ func (n *node) startStreamer() {
 
 func (s *streamer) tick() {
 	s.machine.Tick(time.Since(s.startedAt))
+	if s.changesDemand && s.chunkRandom.IntN(80) == 0 {
+		s.demand[s.name] = media.TrackSet(s.chunkRandom.Uint32())
+	}
 	s.machine.SetDemand(s.getStream(), s.demand[s.name])
 	if s.machine.Flush(); time.Now().Before(s.overdueAt) {
 		return
@@ -154,6 +160,8 @@ func (s *streamer) recordFlush(encoded []byte) {
 func (s *streamer) Deliver(from string, header, payload []byte) {
 	s.runLater(0, func() { s.receive(from, header, payload) })
 }
+
+func (*streamer) OnDemand(replication.StreamID, media.TrackSet) {}
 
 func (s *streamer) OnChunk(chunk *media.Chunk) {
 	if promised := s.node.machine.GetStatus(s.getStream()).Epoch; media.GenerationOf(chunk.Epoch) == s.generation && uint64(uint32(chunk.Epoch)) < promised && s.origin == nil {

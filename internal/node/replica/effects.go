@@ -116,8 +116,11 @@ func (s *Service) dispatchEvent(e *event) {
 			observer.OnSaved(e.notice)
 		}
 	}
-	if stream, slot := replication.SplitKey(e.notice.PartKey); e.kind == eventPart && slot.IsEntry() {
-		s.renewDemand(stream)
+	// A viewer that changes its rendition waits for the new demand, so each audio chunk checks it too.
+	if stream, slot := replication.SplitKey(e.notice.PartKey); (e.kind == eventPart || e.kind == eventSaved) && slot.IsEntry() {
+		s.renewDemand(stream, e.kind == eventPart)
+	} else if e.kind == eventChunk && !e.chunk.Track.IsVideo() {
+		s.renewDemand(replication.StreamID{Channel: e.chunk.Channel, Generation: media.GenerationOf(e.chunk.Epoch)}, false)
 	}
 }
 

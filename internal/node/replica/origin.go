@@ -17,7 +17,7 @@ type Origin struct {
 	epoch   uint64
 	done    chan struct{}
 	onSaved atomic.Pointer[func(media.SaveNotice)]
-	// streamedTracks is a media.TrackSet, which changes with an entry.
+	// streamedTracks is a media.TrackSet. Each lease and each entry updates it.
 	streamedTracks atomic.Uint32
 
 	// Service.mutex guards the fields below.

@@ -47,7 +47,7 @@ type Registry interface {
 // Observer receives the live parts of every channel that this node replicates.
 // Calls come from one goroutine and must not block.
 type Observer interface {
-	// GetChunkDemand returns the tracks of channel that the observer needs as chunks. It is called after each entry.
+	// GetChunkDemand returns the tracks of channel that the observer needs as chunks. It is called after each entry and audio chunk.
 	GetChunkDemand(channel string) media.TrackSet
 	// OnChunk reports a chunk that may not be saved. On the origin, it precedes the OnPart
 	// of its frames. A follower may miss chunks, or report them twice or out of order.
@@ -72,8 +72,8 @@ type Service struct {
 	observers  []Observer
 	visitor    entryVisitor
 	saveFrames FrameSaver
-	// demandedChannels has the channels whose chunks an observer needs. Only dispatchEvents uses it.
-	demandedChannels map[string]bool
+	// demands has the tracks of each channel that an observer needs as chunks, if any. Only dispatchEvents uses it.
+	demands map[string]media.TrackSet
 	// getLag returns the event-loop lag of any node, also of this one.
 	getLag func(name string) time.Duration
 	// getPeer and getDiskHealth return the state of a link and of the store.
@@ -131,7 +131,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
-		demandedChannels: map[string]bool{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
+		demands: map[string]media.TrackSet{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
 	s.readCPUTime = threads.ReadCPUTime

@@ -34,17 +34,18 @@ func (s *Service) handleStreamingMessage(from string, header, payload []byte) {
 	})
 }
 
-// renewDemand passes the observers' demand to the streaming machine after an entry of stream. Only dispatchEvents calls it.
-func (s *Service) renewDemand(stream replication.StreamID) {
+// renewDemand passes a change of the observers' demand for stream to the streaming
+// machine, and any demand if isDue is true. Only dispatchEvents calls it.
+func (s *Service) renewDemand(stream replication.StreamID, isDue bool) {
 	var tracks media.TrackSet
 	for _, observer := range s.observers {
 		tracks |= observer.GetChunkDemand(stream.Channel)
 	}
-	if tracks == 0 && !s.demandedChannels[stream.Channel] {
+	if tracks == s.demands[stream.Channel] && (tracks == 0 || !isDue) {
 		return
 	}
-	if s.demandedChannels[stream.Channel] = true; tracks == 0 {
-		delete(s.demandedChannels, stream.Channel)
+	if s.demands[stream.Channel] = tracks; tracks == 0 {
+		delete(s.demands, stream.Channel)
 	}
 	s.submit(func() { s.streaming.SetDemand(stream, tracks) })
 }
@@ -68,6 +69,12 @@ func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
 func (e *streamingEffects) Deliver(from string, header, payload []byte) {
 	e.metrics.rebuiltParts.Inc()
 	e.rebuiltMessages = append(e.rebuiltMessages, rebuiltMessage{from, header, payload})
+}
+
+func (e *streamingEffects) OnDemand(stream replication.StreamID, tracks media.TrackSet) {
+	if origin := e.origins[stream.Channel]; origin != nil && origin.stream == stream {
+		origin.streamedTracks.Store(uint32(tracks))
+	}
 }
 
 func (e *streamingEffects) OnChunk(chunk *media.Chunk) {

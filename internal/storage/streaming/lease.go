@@ -35,6 +35,7 @@ func (m *Machine) SetDemand(id replication.StreamID, tracks media.TrackSet) {
 		for _, name := range m.peerNames {
 			m.sendLease(name, s, false)
 		}
+		m.effects.OnDemand(id, m.ListStreamedTracks(id))
 	}
 }
 
@@ -48,6 +49,7 @@ func (m *Machine) receiveLease(from string, id replication.StreamID, tracks medi
 	if sender.lease = (lease{tracks, m.now + leaseDuration}); !isAnswer && tracks != 0 && m.replication.HasStreamingCapacity(id.Channel) {
 		m.sendLease(from, s, true)
 	}
+	m.effects.OnDemand(id, m.ListStreamedTracks(id))
 }
 
 func (m *Machine) expireLeases(s *stream) {

@@ -22,6 +22,8 @@ type Effects interface {
 	Write(sequence uint64, encoded []byte) bool
 	// Deliver passes on a link message of replication.LinkKind that the Machine has rebuilt.
 	Deliver(from string, header, payload []byte)
+	// OnDemand reports the result of Machine.ListStreamedTracks after each lease.
+	OnDemand(id replication.StreamID, tracks media.TrackSet)
 	// OnChunk reports a chunk on arrival, and OnChunksSaved chunks that two replicas have flushed.
 	OnChunk(chunk *media.Chunk)
 	OnChunksSaved(notice *media.ChunkNotice)
