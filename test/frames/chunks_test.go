@@ -314,22 +314,20 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 	}
 }
 
-// TestFailoverAtTheStartOfAShowMovesNoStreamedFrame lets the origin fail while its first entries are unsaved, so the next one chooses the offset again.
-func TestFailoverAtTheStartOfAShowMovesNoStreamedFrame(t *testing.T) {
+// TestDeposedOriginStreamsToNoReplicaThatHasFencedIt lets followers take over from an origin that does not learn of it at once.
+func TestDeposedOriginStreamsToNoReplicaThatHasFencedIt(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
+		if seed%5 != 0 {
+			t.Skip("each of these seeds has several takeovers")
+		}
 		random := rand.New(rand.NewPCG(seed, 3))
-		first, options := drawEncoderRuns(random)[0], drawStreamingOptions(random)
-		first.Duration, first.Jump, first.Lag = 3*time.Second, 0, 0
-		second := first
-		second.Transition, second.Duration = replaceHost, 6*time.Second
-		options.isImmediate, options.demand = true, map[string]media.TrackSet{"a": allTracks, "b": allTracks, "c": allTracks}
-		h := &host{cluster: newCluster(t, random, options)}
-		c := h.cluster
-		c.schedule(first.Duration+drawDuration(random, 100*time.Millisecond, 500*time.Millisecond), func() {
-			c.injectFault(3, drawDuration(random, time.Second, 4*time.Second), c.nodes[0])
-			c.schedule(250*time.Millisecond, func() { c.injectFault(6, drawDuration(random, 500*time.Millisecond, 3*time.Second), c.nodes[0]) })
-		})
-		h.runShow(t, []encoderRun{first, second}, 5*time.Second)
+		runs := drawEncoderRuns(random)[:1]
+		h := &host{cluster: newCluster(t, random, drawStreamingOptions(random))}
+		for at := time.Second; at < runs[0].Duration; at += drawDuration(random, 200*time.Millisecond, 3*time.Second) {
+			n := drawOne(random, h.cluster.nodes...)
+			h.cluster.schedule(at, func() { n.machine.TakeOver(n.getStream()) })
+		}
+		h.runShow(t, runs, 5*time.Second)
 		h.checkViewers(t)
 		h.checkChunks(t)
 	})

@@ -27,6 +27,8 @@ type origin struct {
 	// Until shedsUntil, the host may send only renditionCount renditions live.
 	shedsUntil     time.Time
 	renditionCount int
+	// lastSaved is the latest entry that is saved, or nil.
+	lastSaved *media.IndexEntry
 }
 
 // updateOrigin makes n.origin agree with the machine.
@@ -63,6 +65,9 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 	slices.Reverse(tail)
 	n.logf("%s becomes the origin at index %d of generation %d, with a tail of %d", n.name, uint32(status.NextIndex), stream.Generation, len(tail))
 	started := &origin{node: n, stream: stream, term: term}
+	if len(tail) > 0 {
+		started.lastSaved = &tail[len(tail)-1].Entry
+	}
 	var err error
 	n.origin = started
 	started.cutter, err = timeline.NewCutter(timeline.Options{
@@ -72,6 +77,7 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 		},
 		Acknowledge: func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
 		OnEntrySaved: func(entry *media.IndexEntry) {
+			started.lastSaved = entry
 			for _, event := range entry.Events {
 				n.savedEvents[event.ID] = entry.CaptureTime.Add(event.Time - entry.Start)
 			}

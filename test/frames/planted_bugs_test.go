@@ -1,7 +1,6 @@
 package frames
 
 import (
-	"cmp"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -14,7 +13,7 @@ import (
 
 const (
 	faultTest    = "TestEveryAcknowledgedFrameIsRecordedOnceInOrderAndInSync"
-	startTest    = "TestFailoverAtTheStartOfAShowMovesNoStreamedFrame"
+	takeoverTest = "TestDeposedOriginStreamsToNoReplicaThatHasFencedIt"
 	siteLossTest = "TestShownFrameSurvivesTheLossOfTheOriginWithTheHost"
 )
 
@@ -28,13 +27,10 @@ var plantedBugs = []struct{ name, testName, file, original, replacement, message
 	{"forget the chunk log in a restart", siteLossTest, "storage/streaming/settle.go", "s.held[chunk.Track] = append(slices.DeleteFunc(", "_ = append(slices.DeleteFunc(", "lacks frame"},
 	{"delete the writes of held chunks", siteLossTest, "storage/streaming/settle.go", "first = min(first, chunk.sequence)", "", "lacks frame"},
 	{"take a named frame for a saved one", siteLossTest, "ingest/timeline/restore.go", "case named != nil && named.isSaved,", "case named != nil,", "lacks frame"},
-	{"accept chunks from a fenced origin", faultTest, "storage/replication/streaming.go", " && epoch >= s.promised", "", "after it has promised"},
-	{"stream before the offset is saved", startTest, "ingest/timeline/stream.go", " && c.lastSaved.DiscontinuitySequence == c.last.DiscontinuitySequence", "", "was streamed as"},
+	{"accept chunks from a fenced origin", takeoverTest, "storage/replication/streaming.go", " && epoch >= s.promised", "", "after it has promised"},
+	{"stream before the offset is saved", faultTest, "ingest/timeline/stream.go", " && c.lastSaved.DiscontinuitySequence == c.last.DiscontinuitySequence", "", "before its offset is saved"},
 	{"stream audio after a gap", faultTest, "ingest/timeline/stream.go", "sampleRate) == int64(index)", "sampleRate) >= int64(index)", "was streamed as"},
 }
-
-// firstSeeds shortens the search for the bugs that few schedules show.
-var firstSeeds = map[string]string{"accept chunks from a fenced origin": "170", "stream before the offset is saved": "350"}
 
 func TestSchedulesCatchPlantedBugs(t *testing.T) {
 	if testing.Short() {
@@ -44,7 +40,7 @@ func TestSchedulesCatchPlantedBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := plantedbug.WriteOverlay(t, filepath.Join("..", "..", "internal", bug.file), bug.original, bug.replacement)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-race=false", "-vet=off", "-overlay", overlayPath, "-run", "^"+bug.testName+"$", ".", "-stop-at-failure", "-seeds=2000", "-first-seed", cmp.Or(firstSeeds[bug.name], "1")).CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-race=false", "-vet=off", "-overlay", overlayPath, "-run", "^"+bug.testName+"$", ".", "-stop-at-failure", "-seeds=2000").CombinedOutput()
 			require.Contains(t, string(output), bug.message, "the schedules missed the bug")
 			t.Log(regexp.MustCompile(`FAIL: \S+/\d+`).FindString(string(output)))
 		})

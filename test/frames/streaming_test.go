@@ -178,6 +178,9 @@ func (o *origin) ListStreamedTracks() media.TrackSet {
 
 func (o *origin) AppendChunks(chunks []*media.SourceChunk) {
 	for _, chunk := range chunks {
+		if saved := o.lastSaved; saved == nil || saved.Session != chunk.Session || saved.DiscontinuitySequence != chunk.DiscontinuitySequence {
+			o.node.t.Errorf("frame %d of track %s is streamed before its offset is saved", chunk.FirstFrame, chunk.Track)
+		}
 		chunk.Epoch, chunk.IsImmediate = o.term.Epoch, o.node.isImmediate
 		o.node.emitted = append(o.node.emitted, emittedChunk{&chunk.Chunk, time.Now()})
 	}
