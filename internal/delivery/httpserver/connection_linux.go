@@ -303,7 +303,8 @@ func (c *connection) send(chunks [][]byte) [][]byte {
 	return nil
 }
 
-func (c *connection) measureRoundTrip() time.Duration { return readRoundTrip(c.descriptor) }
+// Measure implements Socket.
+func (c *connection) Measure() SocketState { return measureSocket(c.descriptor) }
 
 // markIdle starts the idle timeout.
 func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.options.IdleTimeout) }

@@ -39,19 +39,35 @@ type Request struct {
 	// it. It stays valid after Exchange.Start, and is nil if the request is the connection's last.
 	ConnectionValue *atomic.Int64
 
-	// socket is nil if the server does not expose it.
-	socket interface{ measureRoundTrip() time.Duration }
+	// Socket is nil if the system cannot measure the connection. It stays valid until Exchange.Finish.
+	Socket Socket
 
 	resetsConnection bool
+}
+
+// Socket is the sending side of a TCP connection.
+type Socket interface {
+	// Measure costs a system call. It returns the zero value if that fails.
+	Measure() SocketState
+}
+
+// SocketState counts the bytes of all responses of a connection, with their framing.
+type SocketState struct {
+	// WrittenBytes is what the kernel has taken, and DeliveredBytes what the peer has acknowledged, selectively too.
+	WrittenBytes, DeliveredBytes int64
+	// RoundTrip is the smoothed round-trip time.
+	RoundTrip time.Duration
+	// IsPaused is true while congestion control sends nearly nothing, to measure the round trip.
+	IsPaused bool
 }
 
 // MeasureRoundTrip returns the kernel's smoothed round-trip time of the
 // connection, or 0 if it is unknown. It costs a system call.
 func (r *Request) MeasureRoundTrip() time.Duration {
-	if r.socket == nil {
+	if r.Socket == nil {
 		return 0
 	}
-	return r.socket.measureRoundTrip()
+	return r.Socket.Measure().RoundTrip
 }
 
 // Clone returns a copy of r that stays valid.

@@ -75,7 +75,7 @@ type watermarkExchange struct {
 }
 
 func (e watermarkExchange) Start(request *Request) {
-	watermark, _ := unix.GetsockoptInt(request.socket.(*connection).descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+	watermark, _ := unix.GetsockoptInt(request.Socket.(*connection).descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
 	e.watermarks <- watermark
 	e.Exchange.Start(request)
 }

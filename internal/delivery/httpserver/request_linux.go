@@ -16,7 +16,7 @@ type requestBuilder struct {
 func (b *requestBuilder) reset(connection *connection) {
 	b.Request = Request{
 		Method: b.Method[:0], Host: b.Host[:0], CMCD: b.CMCD[:0], BearerToken: b.BearerToken[:0], Cookie: b.Cookie[:0],
-		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, socket: connection,
+		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, Socket: connection,
 	}
 	b.target = b.target[:0]
 }

@@ -16,15 +16,19 @@ func configureSocket(descriptor int) {
 	setTCPOption(descriptor, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
 }
 
-func configureConnection(connection net.Conn) {
+// configureConnection returns the Socket of connection, or nil.
+func configureConnection(connection net.Conn) Socket {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
 	if socket, isSocket := connection.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { configureSocket(int(descriptor)) })
+			return standardSocket{raw}
 		}
 	}
+	socket, _ := connection.(Socket)
+	return socket
 }
 
 // The following calls never block, so they bypass the scheduler's bookkeeping
@@ -56,13 +60,31 @@ func signalEventfd(descriptor int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
-// readRoundTrip returns the kernel's smoothed round-trip time, or 0 if it is unknown.
-func readRoundTrip(descriptor int) time.Duration {
+// bbrMinWindow is the congestion window, in segments, that BBR keeps for 200 ms in every 10 s (PROBE_RTT).
+const bbrMinWindow = 4
+
+func measureSocket(descriptor int) SocketState {
 	var info unix.TCPInfo
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	return time.Duration(info.Rtt) * time.Microsecond
+	sentBytes := int64(info.Bytes_sent - info.Bytes_retrans)
+	state := SocketState{
+		WrittenBytes: sentBytes + int64(info.Notsent_bytes), DeliveredBytes: int64(info.Bytes_acked), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		IsPaused: info.Snd_cwnd == bbrMinWindow && info.Ca_state == 0 && info.Rtt < 2*info.Min_rtt,
+	}
+	if info.Sacked > 0 {
+		state.DeliveredBytes += (sentBytes - state.DeliveredBytes) * int64(info.Sacked) / int64(max(info.Unacked, info.Sacked))
+	}
+	return state
+}
+
+// standardSocket is a connection of net/http.
+type standardSocket struct{ syscall.RawConn }
+
+func (s standardSocket) Measure() (state SocketState) {
+	_ = s.Control(func(descriptor uintptr) { state = measureSocket(int(descriptor)) })
+	return state
 }
 
 func receiveBytes(descriptor int, buffer []byte) (int, syscall.Errno) {

@@ -27,8 +27,7 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 			Protocols:         &http.Protocols{},
 			ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-				configureConnection(connection)
-				return context.WithValue(ctx, connectionValueKey{}, new(atomic.Int64))
+				return context.WithValue(ctx, connectionKey{}, &standardConnection{socket: configureConnection(connection)})
 			},
 		}
 		server.Protocols.SetHTTP1(true)
@@ -48,19 +47,25 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 	return nil
 }
 
-// connectionValueKey is the context key of Request.ConnectionValue.
-type connectionValueKey struct{}
+// connectionKey is the context key of a request's standardConnection.
+type connectionKey struct{}
+
+type standardConnection struct {
+	handlerValue atomic.Int64
+	socket       Socket
+}
 
 type standardHandler struct{ options Options }
 
 func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	exchange := h.options.NewExchange()
+	connection := request.Context().Value(connectionKey{}).(*standardConnection)
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
-		Host: []byte(request.Host), IsTLS: request.TLS != nil,
+		Host: []byte(request.Host), IsTLS: request.TLS != nil, Socket: connection.socket,
 	}
 	if !request.Close {
-		converted.ConnectionValue = request.Context().Value(connectionValueKey{}).(*atomic.Int64)
+		converted.ConnectionValue = &connection.handlerValue
 	}
 	for name, values := range request.Header {
 		for _, value := range values {

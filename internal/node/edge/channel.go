@@ -65,6 +65,8 @@ type channel struct {
 	demandTime, availableTime [media.TrackCount]time.Time
 	firstEntryTime            time.Time
 	listingTime               time.Time
+	// keyframeTime is the capture time of the latest keyframe.
+	keyframeTime time.Time
 	// minListedIndex has the newest index at the time when each playlist was demanded.
 	// An older slot may be listable from an earlier demand, but viewers have seen later ones.
 	minListedIndex [media.TrackCount]uint64
@@ -84,6 +86,7 @@ func newChannel(service *Service, record *cluster.Channel) *channel {
 	for track := range c.next.requestedFrom {
 		c.next.requestedFrom[track] = noIndex
 	}
+	c.next.keyframeInterval = defaultKeyframeInterval
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timer = time.AfterFunc(heartbeatInterval, c.refresh)
@@ -126,6 +129,7 @@ func (c *channel) addSlot(added *slot) {
 		}
 	}
 	c.dropSupersededChunks(entry)
+	c.measureKeyframeInterval(added)
 	for track := range c.next.demandedTracks.All() {
 		if entry.Index >= c.next.requestedFrom[track] {
 			added.tracks[track].deadline.Store(max(now.Add(videoTimeout).UnixNano(), c.requestTime[track].Add(backfillTimeout).UnixNano()))
@@ -148,6 +152,15 @@ func (c *channel) addSlot(added *slot) {
 	c.publish(now)
 }
 
+func (c *channel) measureKeyframeInterval(added *slot) {
+	if added.startsVideo(added.formats.findLowestRendition()) {
+		if interval := added.entry.CaptureTime.Sub(c.keyframeTime); interval > 0 && interval < time.Minute {
+			c.next.keyframeInterval = interval
+		}
+		c.keyframeTime = added.entry.CaptureTime
+	}
+}
+
 // trimWindow returns the window without its expired slots, except the newest.
 func (c *channel) trimWindow(now time.Time) window {
 	slots, limit := c.next.window, c.service.limits.maxContentAge
@@ -165,7 +178,9 @@ func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
 func (c *channel) addVideo(track media.Track, index uint64, data []byte) {
 	now := c.service.now()
 	if slot := c.next.find(index); slot != nil {
-		slot.tracks[track].part.Store(newPart(track, index, data))
+		added := newPart(track, index, data)
+		added.arrivalTime = now
+		slot.tracks[track].part.Store(added)
 		if slot.arrivalTime.Sub(c.requestTime[track]) > backfillTimeout {
 			c.observeReady(slot, now)
 		}

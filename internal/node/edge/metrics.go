@@ -19,6 +19,7 @@ type metrics struct {
 	sentBytes atomic.Uint64
 	fallbacks prometheus.Counter
 	gaps      [push.CauseKeyframe + 1]prometheus.Counter
+	switches  [push.SwitchHeadroom + 1]prometheus.Counter
 	failures  *prometheus.CounterVec
 	joins     *prometheus.CounterVec
 	moves     prometheus.Counter
@@ -68,6 +69,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	gaps := newCounters("push_gaps_total", "Gap messages in push responses.", "cause")
 	for cause := push.CauseHost; int(cause) < len(m.gaps); cause++ {
 		m.gaps[cause] = gaps.WithLabelValues(cause.String())
+	}
+	switches := newCounters("push_switches_total", "Switch messages in push responses.", "reason")
+	for reason := push.SwitchAvailability; int(reason) < len(m.switches); reason++ {
+		m.switches[reason] = switches.WithLabelValues(reason.String())
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Body bytes of live responses."},
 		func() float64 { return float64(m.sentBytes.Load()) })

@@ -12,10 +12,12 @@ import (
 type joinRequest struct {
 	host  string
 	isTLS bool
+	// socket is nil if the system cannot measure the connection.
+	socket httpserver.Socket
 }
 
 func newJoinRequest(request *httpserver.Request) *joinRequest {
-	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request)}
+	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket}
 }
 
 // usesTLS reports whether the viewer's own connection has TLS, which a proxy may have terminated.

@@ -11,9 +11,10 @@ import (
 
 // trackOutput is what a push response has sent of its audio, or of its video.
 type trackOutput struct {
-	init *initSection
-	// cursor is unused unless the request allows chunks.
+	init   *initSection
 	cursor frameCursor
+	// keyframeStart is the position on the timeline of the latest keyframe that was sent.
+	keyframeStart time.Duration
 }
 
 func (t *trackOutput) writeInit(output *httpserver.Output, format *format) {
@@ -26,7 +27,9 @@ func (t *trackOutput) writeInit(output *httpserver.Output, format *format) {
 func (t *trackOutput) writeChunk(output *httpserver.Output, chunk *chunk) {
 	t.writeInit(output, chunk.format)
 	output.Write(chunk.message)
-	t.cursor.passChunk(chunk)
+	if t.cursor.passChunk(chunk); chunk.Keyframe {
+		t.keyframeStart = chunk.Start
+	}
 }
 
 // measureCoverage returns how much of the part of track in slot the response has sent in chunks.
@@ -59,7 +62,7 @@ func (e *exchange) writeContinuation(output *httpserver.Output, current *view, s
 
 // completeFromChunks continues a part that chunks have begun, and returns its new coverage.
 func (e *exchange) completeFromChunks(output *httpserver.Output, current *view, sent *trackOutput, slot *slot, track media.Track, now time.Time) coverage {
-	if trackEntry, _ := slot.entry.FindTrack(track); slot.entry.Session == sent.cursor.session {
+	if trackEntry, _ := slot.entry.FindTrack(track); slot.entry.Session == sent.cursor.session && !e.isCongested() {
 		e.writeContinuation(output, current, sent, track, trackEntry.EndFrame(), now)
 	}
 	return sent.cursor.measureCoverage(slot.entry, track)
@@ -72,6 +75,9 @@ func (t *trackOutput) writePart(output *httpserver.Output, slot *slot, track med
 		return
 	}
 	part := slot.loadPart(track)
+	if slot.startsVideo(track) {
+		t.keyframeStart = slot.entry.Start
+	}
 	t.writeInit(output, slot.formats[track])
 	output.Write(part.pushHeader)
 	output.Write(part.data)
@@ -131,14 +137,15 @@ func (t *trackOutput) isReadyForChunks(current *view, track media.Track, nextInd
 // writeAudioChunks writes the audio that follows the sent entries.
 func (e *exchange) writeAudioChunks(output *httpserver.Output, current *view, now time.Time) {
 	stream := e.push
-	if e.acceptsChunks() && stream.request.Tracks.Contains(media.TrackAudio) && stream.audio.isReadyForChunks(current, media.TrackAudio, stream.nextEntry) {
+	if e.acceptsChunks() && !e.isCongested() && stream.request.Tracks.Contains(media.TrackAudio) && stream.audio.isReadyForChunks(current, media.TrackAudio, stream.nextEntry) {
 		e.writeContinuation(output, current, &stream.audio, media.TrackAudio, noIndex, now)
 	}
 }
 
-// acceptsChunks reports whether the response may start a part with a chunk.
+// acceptsChunks reports whether the response may start a part with a chunk. Their headers
+// would add 60% to the audio of a path that has no room for video.
 func (e *exchange) acceptsChunks() bool {
-	return e.push.request.AllowsChunks && !e.push.hasSentLastEntry
+	return e.push.request.AllowsChunks && !e.push.hasSentLastEntry && !e.push.isVideoWithheld
 }
 
 // writeVideoChunks writes the video that follows the sent parts, and returns the track whose next chunk the response needs.
@@ -147,14 +154,14 @@ func (e *exchange) writeVideoChunks(output *httpserver.Output, current *view, no
 	if !e.acceptsChunks() || !e.track.IsVideo() || !sent.isReadyForChunks(current, e.track, stream.nextVideo) {
 		return e.track
 	}
-	for output.Size() < maxPushBatchBytes {
+	for output.Size() < e.getVideoLimit() {
 		var next *chunk
 		if unsent := e.channel.chunks[e.track].findUnsent(&sent.cursor); len(unsent) > 0 {
 			next = unsent[0]
 		}
 		if stream.substitute != e.track || stream.gapCause != 0 {
 			if keyframe := e.findKeyframeChunk(current, next, now); keyframe != nil {
-				e.restartVideo(output, keyframe)
+				e.restartVideo(output, keyframe, now)
 				continue
 			}
 			if stream.gapCause != 0 || e.isSubstituteBehind(next, now) {
@@ -202,12 +209,12 @@ func (e *exchange) isSubstituteBehind(next *chunk, now time.Time) bool {
 }
 
 // restartVideo continues the video at keyframe, on its track.
-func (e *exchange) restartVideo(output *httpserver.Output, keyframe *chunk) {
+func (e *exchange) restartVideo(output *httpserver.Output, keyframe *chunk, now time.Time) {
 	stream, cursor := e.push, e.push.video.cursor
 	skipsFrames := keyframe.FirstFrame > cursor.nextFrame
 	if keyframe.Track != e.track {
 		skipsFrames = keyframe.Start >= cursor.end+cursor.getTolerance()
-		e.switchTrack(output, keyframe.Track, stream.nextVideo)
+		e.switchTrack(output, keyframe.Track, stream.nextVideo, now)
 	}
 	if skipsFrames && stream.gapCause != 0 {
 		e.writeGap(output, push.Gap{Track: e.track, From: stream.nextVideo, To: stream.nextVideo, Cause: stream.gapCause})

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -54,8 +55,16 @@ type pushStream struct {
 	settledSerial uint64
 	// rank decides whether the viewer is among those whose renditions a saturated node lowers.
 	rank float32
-	// substitute is the video track from the next keyframe on.
-	substitute media.Track
+	// preferred is the video track that the viewer has requested or that its path carries. substitute
+	// is the one from the next keyframe on, which differs while offered lacks preferred.
+	preferred, substitute media.Track
+	offered               media.TrackSet
+	switchReason          push.SwitchReason
+	// backlogStart is the time from which earlier video counts as waiting: that of the request, or of a return to a keyframe.
+	backlogStart time.Time
+	// adaptive is nil unless the edge chooses the rendition. isVideoWithheld is true while it has chosen none.
+	adaptive        *adaptiveStream
+	isVideoWithheld bool
 }
 
 func (e *exchange) startPush(query []byte) *failure {
@@ -73,23 +82,30 @@ func (e *exchange) startPush(query []byte) *failure {
 		e.push.gapCause = push.CauseKeyframe
 	}
 	e.track, _ = request.VideoTrack()
-	e.push.substitute = e.track
+	e.push.preferred, e.push.substitute, e.push.switchReason, e.push.backlogStart = e.track, e.track, push.SwitchAvailability, e.startTime
+	if request.MaxRendition != 0 && e.join.socket != nil {
+		e.push.adaptive = &adaptiveStream{socket: e.join.socket}
+	}
 	e.countPushResponse(1)
 	return nil
 }
 
 func (e *exchange) countPushResponse(change int32) {
-	e.setStarved(false)
-	requested, _ := e.push.request.VideoTrack()
-	for track := range e.push.request.Tracks.Without(requested).With(e.track).With(media.TrackIndex).All() {
-		e.channel.usage.pushResponses[track].Add(change)
-	}
+	e.countVideoTrack(change)
+	e.channel.usage.pushResponses[media.TrackIndex].Add(change)
 	e.service.pushResponses.Add(int64(change))
 	if e.push.request.Tracks.Contains(media.TrackAudio) {
+		e.channel.usage.pushResponses[media.TrackAudio].Add(change)
 		e.service.pushViewers.Add(int64(change))
 		if e.push.request.AllowsChunks {
 			e.channel.usage.chunkViewers.Add(change)
 		}
+	}
+}
+
+func (e *exchange) countVideoTrack(change int32) {
+	if e.setStarved(false); e.track != media.TrackIndex {
+		e.channel.usage.pushResponses[e.track].Add(change)
 	}
 }
 
@@ -113,68 +129,90 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		endPush(output, reason)
 		return
 	}
-	if stream.settledSerial == current.serial {
-		e.writeAudioChunks(output, current, now)
-		e.finishPoll(output, current, now)
+	if stream.settledSerial != current.serial && !e.preparePush(output, current, now) {
 		return
 	}
+	polledSerial := current.serial
+	if stream.adaptive != nil {
+		current = e.adapt(output, current, now)
+	}
+	isSettled := stream.settledSerial == polledSerial
+	if !isSettled {
+		e.writeEntries(output, current, now)
+	}
+	e.writeAudioChunks(output, current, now)
+	isLimited := false
+	if !isSettled {
+		current = e.requireTracks(current, now)
+		isLimited = e.track != media.TrackIndex && e.writeVideo(output, current, now)
+		if isSettled = e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry; isSettled {
+			stream.settledSerial = polledSerial
+		}
+	}
+	if isSettled && stream.hasSentLastEntry {
+		endPush(output, e.channel.explainEndOfShow())
+		return
+	}
+	awaited := e.track
+	if !isLimited {
+		awaited = e.writeVideoChunks(output, current, now)
+		isLimited = output.Size() >= maxPushBatchBytes && e.acceptsChunks() && len(e.channel.chunks[e.track].findUnsent(&stream.video.cursor)) > 0
+	}
+	if isLimited && !e.isWindowFull(output) {
+		return // The batch is full, and the next Poll follows at once.
+	}
+	if stream.adaptive == nil || !e.finishAdaptivePoll(output, now) {
+		e.waitForPush(output, awaited)
+	}
+}
+
+// preparePush writes the status and finds the response's position. It reports false if the response waits or has ended.
+func (e *exchange) preparePush(output *httpserver.Output, current *view, now time.Time) bool {
+	stream := e.push
 	e.writeStatus(output, current, now)
 	if !stream.isPositioned && current.isLive(now, e.service.limits) {
 		leadingTrack := max(e.track, media.TrackAudio)
+		if stream.adaptive != nil {
+			leadingTrack = cmp.Or(e.track, current.newest().formats.findLowestRendition(), media.TrackAudio)
+		}
 		index := current.findJoinSlot(leadingTrack, now.Add(-e.service.limits.unlist), now.Add(-stream.request.Delay)).entry.Index
 		stream.isPositioned, stream.nextEntry, stream.nextVideo = true, index, index
 	}
 	e.channel.requireShowCheck(current, now.Add(-idleCheckInterval), now)
 	if e.hasMissedEnd(current, now) {
 		endPush(output, e.channel.explainEndOfShow())
-		return
+		return false
 	}
 	// While a cold channel receives its backlog, the newest entry says nothing about what is too old.
 	if !stream.isPositioned || len(current.window) == 0 || !current.isWarm && stream.request.MaxBacklog > 0 {
 		e.channel.requireVideo(current, e.track, noIndex, now)
 		e.waitForPush(output, e.track)
-		return
+		return false
 	}
-	e.writeEntries(output, current, now)
-	e.writeAudioChunks(output, current, now)
-	polledSerial := current.serial
-	if e.track != media.TrackIndex {
-		if stream.substitute != e.track {
-			e.channel.requireVideo(current, stream.substitute, noIndex, now)
-		}
-		// An index beyond the window is requested when its entry arrives.
-		if stream.nextVideo <= current.newest().entry.Index {
-			current = e.channel.requireVideo(current, e.track, stream.nextVideo, now)
-		} else {
-			e.channel.requireVideo(current, e.track, noIndex, now)
-		}
-		if isBatchFull := e.writeVideo(output, current, now); isBatchFull {
-			return
-		}
-	}
-	if stream.hasSentLastEntry && (e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry) {
-		endPush(output, e.channel.explainEndOfShow())
-		return
-	}
-	if stream.request.AllowsChunks {
-		e.channel.requireChunks(current, (stream.request.Tracks & (1 << media.TrackAudio)).With(e.track).With(stream.substitute), now)
-		if e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry {
-			stream.settledSerial = polledSerial
-		}
-	}
-	e.finishPoll(output, current, now)
+	return true
 }
 
-// finishPoll writes the video chunks, and waits unless the batch is full.
-func (e *exchange) finishPoll(output *httpserver.Output, current *view, now time.Time) {
-	awaited := e.writeVideoChunks(output, current, now)
-	if output.Size() < maxPushBatchBytes || !e.push.request.AllowsChunks || len(e.channel.chunks[e.track].findUnsent(&e.push.video.cursor)) == 0 {
-		e.waitForPush(output, awaited)
+// requireTracks demands what the response sends, and what it may change to. It returns the view to use.
+func (e *exchange) requireTracks(current *view, now time.Time) *view {
+	stream := e.push
+	tracks := e.listStandbyTracks(current, now).With(stream.substitute).With(e.track)
+	for track := range tracks.Without(e.track).All() {
+		e.channel.requireVideo(current, track, noIndex, now)
 	}
+	// An index beyond the window is requested when its entry arrives.
+	if stream.nextVideo <= current.newest().entry.Index {
+		current = e.channel.requireVideo(current, e.track, stream.nextVideo, now)
+	} else {
+		e.channel.requireVideo(current, e.track, noIndex, now)
+	}
+	if stream.request.AllowsChunks {
+		e.channel.requireChunks(current, tracks|stream.request.Tracks&(1<<media.TrackAudio), now)
+	}
+	return current
 }
 
 func (e *exchange) waitForPush(output *httpserver.Output, track media.Track) {
-	if e.push.request.AllowsChunks {
+	if e.acceptsChunks() {
 		output.Wait(&e.channel.waker.signal, httpserver.Topic(track))
 	} else {
 		output.Wait(&e.channel.signal, httpserver.Topic(track))
@@ -210,7 +248,7 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 	stream := e.push
 	if !stream.hasStarted {
 		e.sendHeader(output, http.StatusOK, typePush, fieldNoStore, fieldNoProxyBuffering)
-		if !e.track.IsVideo() {
+		if !e.track.IsVideo() && stream.adaptive == nil {
 			output.SetUrgent()
 		}
 	}
@@ -223,7 +261,8 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		available := current.available
 		if newest := current.newest(); newest != nil {
 			available = e.service.admission.reduceRenditions(available, newest.formats, stream.rank)
-			e.planSubstitute(current, available)
+			stream.offered = available
+			e.planSubstitute(current)
 		}
 		if stream.hasStarted && !needsHeartbeat && available == current.status.available {
 			output.Write(current.status.pushMessage)
@@ -312,18 +351,18 @@ func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *sl
 }
 
 // writeVideo writes a part or a gap for each sent entry, until a part must be
-// awaited or the batch is full.
-func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time.Time) (isBatchFull bool) {
+// awaited or the output has reached its limit.
+func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time.Time) (isLimited bool) {
 	stream := e.push
 	for stream.nextVideo < stream.nextEntry {
 		position := current.searchYounger(stream.nextVideo, e.service.limits.abandon, now)
 		if position == len(current.window) || current.window[position].entry.Index >= stream.nextEntry && !stream.hasSentLastEntry {
 			return false
 		}
-		if output.Size() >= maxPushBatchBytes {
+		slot := current.window[position]
+		if output.Size() >= e.getVideoLimit() && e.measureCoverage(&stream.video, slot, e.track) != coverageFull {
 			return true
 		}
-		slot := current.window[position]
 		if slot.entry.Index != stream.nextVideo {
 			e.omitVideo(output, min(slot.entry.Index, stream.nextEntry), e.explainJump(stream.nextVideo, slot, now))
 			continue
@@ -334,9 +373,7 @@ func (e *exchange) writeVideo(output *httpserver.Output, current *view, now time
 		if isSettled := e.writeVideoIndex(output, current, slot, now); !isSettled {
 			return false
 		}
-		if stream.request.AllowsChunks {
-			stream.video.cursor.passIndex(slot.entry, e.track)
-		}
+		stream.video.cursor.passIndex(slot.entry, e.track)
 	}
 	return false
 }
@@ -387,7 +424,7 @@ func (e *exchange) selectVideo(current *view, slot *slot, covered coverage, now 
 		return nil, e.push.gapCause
 	case part == nil && (!current.reachable.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
 		return nil, push.CauseUpstream
-	case slot.entry.Index < e.push.shedBefore || e.measureBacklog(slot, now) > maxVideoBacklog:
+	case slot.entry.Index < e.push.shedBefore || min(now.Sub(slot.arrivalTime), now.Sub(e.push.backlogStart)) > maxVideoBacklog:
 		return nil, push.CauseSlowReader
 	}
 	return part, 0

@@ -52,6 +52,8 @@ const (
 // part is an fMP4 fragment and the start of its push message.
 type part struct {
 	pushHeader, data []byte
+	// arrivalTime is set on video from the feed.
+	arrivalTime time.Time
 	// samples and remainder are set once a viewer has only some of the frames from chunks.
 	samples   atomic.Pointer[[]media.Frame]
 	remainder atomic.Pointer[chunk]

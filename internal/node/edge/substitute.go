@@ -27,14 +27,19 @@ func selectSubstitute(requested media.Track, offered media.TrackSet, formats *fo
 	return selected, !found && selected >= requested
 }
 
-// planSubstitute sets the rendition to which the response changes, given the offered ones.
-func (e *exchange) planSubstitute(current *view, offered media.TrackSet) {
-	if requested, _ := e.push.request.VideoTrack(); e.push.request.AllowsSubstitute && requested.IsVideo() && current.isWarm {
-		if selected, found := selectSubstitute(requested, offered, current.newest().formats); found {
-			e.push.substitute = selected
-		} else {
-			e.push.substitute = e.track
-		}
+// planSubstitute sets the track to which the response changes.
+func (e *exchange) planSubstitute(current *view) {
+	stream := e.push
+	if !stream.request.AllowsSubstitute && stream.request.MaxRendition == 0 || !current.isWarm {
+		return
+	}
+	if stream.substitute = stream.preferred; !stream.preferred.IsVideo() {
+		return
+	}
+	if selected, found := selectSubstitute(stream.preferred, stream.offered, current.newest().formats); found {
+		stream.substitute = selected
+	} else if e.track != media.TrackIndex {
+		stream.substitute = e.track
 	}
 }
 
@@ -48,15 +53,32 @@ func (e *exchange) applySubstitute(output *httpserver.Output, current *view, pos
 		e.push.video.cursor.hasSentCapture(slot.entry.CaptureTime) || !isArriving && current.reachable.Contains(e.track) && slot.startsVideo(e.track) {
 		return current
 	}
-	e.switchTrack(output, track, slot.entry.Index)
+	e.switchTrack(output, track, slot.entry.Index, now)
 	return e.channel.requireVideo(current, track, slot.entry.Index, now)
 }
 
-// switchTrack continues the video on track, from index.
-func (e *exchange) switchTrack(output *httpserver.Output, track media.Track, index uint64) {
-	e.setStarved(false)
-	e.channel.usage.pushResponses[e.track].Add(-1)
-	e.channel.usage.pushResponses[track].Add(1)
-	e.track, e.push.video = track, trackOutput{}
-	output.Write(push.Switch{Track: track, Reason: push.SwitchAvailability, Index: index}.AppendTo(nil))
+// switchTrack continues the video on track, from index. TrackIndex ends it.
+func (e *exchange) switchTrack(output *httpserver.Output, track media.Track, index uint64, now time.Time) {
+	if adaptive := e.push.adaptive; adaptive != nil && e.push.switchReason != push.SwitchAvailability && track != media.TrackIndex && e.track != media.TrackIndex {
+		adaptive.controller.ObserveSwitch(now.Sub(e.startTime))
+	}
+	e.setVideoTrack(track)
+	e.push.video = trackOutput{}
+	e.announceTrack(output, index, now)
+}
+
+func (e *exchange) setVideoTrack(track media.Track) {
+	e.countVideoTrack(-1)
+	e.track = track
+	e.countVideoTrack(1)
+}
+
+func (e *exchange) announceTrack(output *httpserver.Output, index uint64, now time.Time) {
+	message := push.Switch{Track: max(e.track, media.TrackAudio), Reason: e.push.switchReason, Index: index}
+	if adaptive := e.push.adaptive; adaptive != nil {
+		message.Bandwidth = adaptive.controller.GetCapacity(now.Sub(e.startTime))
+	}
+	output.Write(message.AppendTo(nil))
+	e.service.metrics.switches[message.Reason].Inc()
+	e.push.switchReason = push.SwitchAvailability
 }

@@ -35,8 +35,10 @@ type view struct {
 	isClosed, isPrivate bool
 	accessVersion       uint64
 	budget              time.Duration
-	status              *status
-	showCheck           showCheck
+	// keyframeInterval is the time between the last two keyframes.
+	keyframeInterval time.Duration
+	status           *status
+	showCheck        showCheck
 }
 
 // status is the state that viewers are told.

@@ -228,6 +228,15 @@ func (s Switch) AppendTo(buffer []byte) []byte {
 	return appendFrame(buffer, TypeSwitch, binary.AppendUvarint(binary.AppendUvarint(body, s.Index), uint64(s.Bandwidth)))
 }
 
+// PaddingSize is the size of the message of AppendPadding, with its framing.
+const PaddingSize = 512
+
+// AppendPadding appends a message of TypePadding.
+func AppendPadding(buffer []byte) []byte {
+	const framingSize = 3
+	return appendFrame(buffer, TypePadding, make([]byte, PaddingSize-framingSize))
+}
+
 // AppendTo implements Message.
 func (m Move) AppendTo(buffer []byte) []byte {
 	return appendFrame(buffer, TypeMove, wire.AppendBytes(wire.AppendBytes(nil, m.URL), m.Site))

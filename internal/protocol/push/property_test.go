@@ -137,7 +137,7 @@ func TestEveryRequestRoundTrips(t *testing.T) {
 			expected.AudioAfter, expected.VideoAfter = drawFramePosition(t), drawFramePosition(t)
 		}
 		if highest := tracks.Draw(t, "highest rendition"); highest.IsVideo() && !expected.Tracks.Contains(media.TrackSlate) {
-			expected.MaxRendition = highest
+			expected.MaxRendition, expected.IsJoin = highest, expected.Resume && rapid.Bool().Draw(t, "join")
 		}
 		if expected.Resume {
 			expected.From, expected.VideoFrom = indexes.Draw(t, "from"), indexes.Draw(t, "video from")

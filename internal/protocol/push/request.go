@@ -46,6 +46,9 @@ type Request struct {
 	// and audio only, by what the path carries. It implies AllowsSubstitute. With Resume
 	// the response starts on the video track in Tracks, or without video if there is none.
 	MaxRendition media.Track
+	// IsJoin, with Resume and MaxRendition, states that the viewer is not playing yet. The edge
+	// then chooses the first rendition, and may start again on another, as for a new join.
+	IsJoin bool
 }
 
 // VideoTrack returns the rendition or slate in Tracks.
@@ -87,6 +90,9 @@ func (r Request) Encode() string {
 	}
 	if r.AlignToKeyframe {
 		query += "&align=keyframe"
+	}
+	if r.IsJoin {
+		query += "&join=1"
 	}
 	if r.AudioAfter != (FramePosition{}) {
 		query += "&audio_after=" + r.AudioAfter.String()
@@ -161,7 +167,7 @@ func (r *Request) parseMaxRendition(query url.Values) error {
 	if r.Tracks.Contains(media.TrackSlate) {
 		return errors.New("parameter adapt cannot be combined with the track slate")
 	}
-	r.MaxRendition = track
+	r.MaxRendition, r.IsJoin = track, r.Resume && query.Get("join") == "1"
 	return nil
 }
 

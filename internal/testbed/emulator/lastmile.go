@@ -10,6 +10,13 @@ import (
 	"time"
 )
 
+const (
+	// ServerBufferBytes is the receive buffer of a capped last mile's connection to its server.
+	ServerBufferBytes = 8 << 10
+	// minReadAhead keeps a cap busy while the reader's timer is late.
+	minReadAhead = 10 * time.Millisecond
+)
+
 // DialFunc has the signature of net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -104,6 +111,7 @@ func (m *LastMile) findPath(direction int) *path {
 			m.paths[index] = &path{changed: m.changed}
 			m.paths[index].add(conditions, &m.capStates[index])
 		}
+		m.paths[1].readAhead = FindReadAhead(conditions)
 		for _, shared := range m.sharedCaps {
 			m.paths[1].add(Conditions{Mbps: shared.Mbps}, &shared.state)
 		}
@@ -111,13 +119,27 @@ func (m *LastMile) findPath(direction int) *path {
 	return m.paths[direction]
 }
 
+// FindReadAhead returns the part of a downlink's queue that the server does not see. A real sender
+// learns of a queue from acknowledgements that are one round trip old. Here the kernel acknowledges
+// whatever enters the receive buffer, so the queue beyond one round trip stays in the server's socket.
+func FindReadAhead(conditions Conditions) time.Duration {
+	if conditions.Mbps <= 0 || conditions.Queue > 0 {
+		return 0
+	}
+	bufferTime := time.Duration(ServerBufferBytes * 8 / conditions.Mbps * float64(time.Microsecond))
+	return min(max(time.Duration(2*conditions.Delay)-bufferTime, minReadAhead), conditions.getQueue())
+}
+
 func (m *LastMile) getRoutes() (uplink, downlink route) {
 	return route{findPath: func() *path { return m.findPath(0) }}, route{findPath: func() *path { return m.findPath(1) }}
 }
 
 // DialContext connects to address through the link. A link that has a cap at
-// that time makes the server feel it within about 10 kB.
+// that time makes the server feel its queue, as FindReadAhead describes.
 func (m *LastMile) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if IsPacketMode() {
+		return m.dialPackets(ctx, address)
+	}
 	return m.Wrap(newServerDialer(len(m.findPath(1).bottlenecks) > 0).DialContext)(ctx, network, address)
 }
 
@@ -146,7 +168,7 @@ func newServerDialer(capped bool) *net.Dialer {
 	return &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(descriptor uintptr) {
 			_ = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, segmentBytes)
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 8<<10)
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, ServerBufferBytes)
 		})
 	}}
 }

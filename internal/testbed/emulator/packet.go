@@ -53,7 +53,7 @@ func (n *network) routePackets(ctx context.Context, nodes []cluster.Node) error 
 		number, _ := strconv.Atoi(port)
 		router.dialers[getGateway(index)], router.listeners[uint16(number)] = node, node
 	}
-	devices, err := openTUN()
+	devices, err := openNodeTUN()
 	for _, device := range devices {
 		context.AfterFunc(ctx, func() { device.Close() })
 		go router.readPackets(ctx, device)

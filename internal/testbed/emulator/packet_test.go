@@ -29,4 +29,12 @@ func TestPacketMode(t *testing.T) {
 	require.NoError(t, f.SetFault(Fault{ID: "cap", Target: "site/west", Conditions: Conditions{Loss: 0.01, Mbps: 2}}))
 	require.GreaterOrEqual(t, measureEcho(t, 100_000, opened), 400*time.Millisecond)
 	require.Greater(t, f.ListCounters()[0].Bytes, int64(100_000))
+
+	lastMile := NewLastMile(Profile{Conditions: Conditions{Delay: Duration(testRoundTrip / 2), Mbps: 2}})
+	viewer, err := lastMile.DialContext(t.Context(), "tcp", f.echoAddress)
+	require.NoError(t, err)
+	defer viewer.Close()
+	require.IsType(t, &net.TCPConn{}, viewer)
+	require.GreaterOrEqual(t, measureEcho(t, 1, viewer), testRoundTrip)
+	require.GreaterOrEqual(t, measureEcho(t, 100_000, viewer), 400*time.Millisecond)
 }

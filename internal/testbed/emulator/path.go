@@ -54,6 +54,8 @@ type path struct {
 	bottlenecks   []bottleneck
 	// If deliveryInterval is set, data arrives only at deliveryPhase before its multiples.
 	deliveryInterval, deliveryPhase time.Duration
+	// readAhead, unless 0, is how long before its departure data is taken from a socket, which acknowledges it.
+	readAhead time.Duration
 	// changed is closed when the path is out of date.
 	changed <-chan struct{}
 }

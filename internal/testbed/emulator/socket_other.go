@@ -5,6 +5,7 @@ package emulator
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"syscall"
 )
@@ -16,4 +17,10 @@ func isReset(syscall.RawConn) bool { return false }
 // RunWithPackets fails on this system.
 func RunWithPackets(context.Context, string, ...string) error { return errPacketsUnsupported }
 
-func openTUN() ([]*os.File, error) { return nil, errPacketsUnsupported }
+func openNodeTUN() ([]*os.File, error) { return nil, errPacketsUnsupported }
+
+func openNumberedTUN(prefix netip.Prefix) ([]*os.File, netip.Prefix, error) {
+	return nil, prefix, errPacketsUnsupported
+}
+
+func bindLoopback(func(port uint16)) func(string, string, syscall.RawConn) error { return nil }

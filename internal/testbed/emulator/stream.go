@@ -131,6 +131,9 @@ func (s *stream) readSource() {
 		}
 		now := readClock()
 		departure, resume := s.path.depart(now, len(next.data))
+		if s.raw != nil && s.path.readAhead > 0 {
+			resume = departure - s.path.readAhead
+		}
 		next.arrival = s.path.alignArrival(departure + s.path.drawDelay(rand.Float64()) + s.path.drawRecoveryDelay(len(next.data)))
 		if s.counter != nil {
 			s.counter.Add(int64(len(next.data)))

@@ -5,16 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	deviceName = "livedge0"
+	deviceName           = "livedge0"
+	lastMileDevicePrefix = "lastmile"
 	// maxDeviceQueues bounds the cores that forward packets.
 	maxDeviceQueues = 4
 	// deviceQueueLength holds a burst until it is read, so that only the emulated queue drops packets.
@@ -63,34 +67,78 @@ func configureInterface(name string, operation uint, fill func(*unix.Ifreq)) err
 	return nil
 }
 
-// openTUN creates the device and returns its queues, also those opened before an error.
-func openTUN() (queues []*os.File, err error) {
+// openNodeTUN creates the device between the nodes and returns its queues, also those opened before an error.
+func openNodeTUN() ([]*os.File, error) {
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		return nil, err
 	}
 	for _, existing := range interfaces {
-		if existing.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp {
+		if existing.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp && !strings.HasPrefix(existing.Name, lastMileDevicePrefix) {
 			return nil, fmt.Errorf("packet mode needs a network namespace of its own, but interface %s is up in this one", existing.Name)
 		}
 	}
+	queues, name, err := createTUN(deviceName)
+	if err != nil {
+		return queues, err
+	}
+	return queues, configureTUN(name, gatewayPrefix)
+}
+
+// openNumberedTUN creates a device with the next free number, and gives it that /24 of prefix.
+func openNumberedTUN(prefix netip.Prefix) ([]*os.File, netip.Prefix, error) {
+	queues, name, err := createTUN(lastMileDevicePrefix + "%d")
+	if err != nil {
+		return queues, prefix, err
+	}
+	number, err := strconv.ParseUint(strings.TrimPrefix(name, lastMileDevicePrefix), 10, 8)
+	address := prefix.Addr().As4()
+	address[2] = byte(number)
+	prefix = netip.PrefixFrom(netip.AddrFrom4(address), 24)
+	return queues, prefix, errors.Join(err, configureTUN(name, prefix))
+}
+
+// createTUN lets the kernel replace a %d in pattern.
+func createTUN(pattern string) (queues []*os.File, name string, err error) {
+	name = pattern
 	for range min(runtime.NumCPU(), maxDeviceQueues) {
 		descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return queues, fmt.Errorf("open /dev/net/tun: %w", err)
+			return queues, name, fmt.Errorf("open /dev/net/tun: %w", err)
 		}
-		request, _ := unix.NewIfreq(deviceName)
+		request, _ := unix.NewIfreq(name)
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
 		err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
-		if queues = append(queues, os.NewFile(uintptr(descriptor), deviceName)); err != nil {
-			return queues, fmt.Errorf("create TUN device %s: %w", deviceName, err)
+		if name, queues = request.Name(), append(queues, os.NewFile(uintptr(descriptor), name)); err != nil {
+			return queues, name, fmt.Errorf("create TUN device %s: %w", name, err)
 		}
 	}
-	return queues, errors.Join(
-		os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0),
-		configureInterface(deviceName, unix.SIOCSIFTXQLEN, func(request *unix.Ifreq) { request.SetUint32(deviceQueueLength) }),
-		configureInterface(deviceName, unix.SIOCSIFADDR, func(request *unix.Ifreq) { _ = request.SetInet4Addr(gatewayPrefix.Addr().Next().AsSlice()) }),
-		configureInterface(deviceName, unix.SIOCSIFNETMASK, func(request *unix.Ifreq) { _ = request.SetInet4Addr(net.CIDRMask(gatewayPrefix.Bits(), 32)) }),
-		configureInterface(deviceName, unix.SIOCSIFFLAGS, func(request *unix.Ifreq) { request.SetUint16(unix.IFF_UP) }),
+	return queues, name, nil
+}
+
+// configureTUN routes prefix to the device called name, which gets its second address.
+func configureTUN(name string, prefix netip.Prefix) error {
+	return errors.Join(
+		os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/route_localnet", []byte("1"), 0),
+		configureInterface(name, unix.SIOCSIFTXQLEN, func(request *unix.Ifreq) { request.SetUint32(deviceQueueLength) }),
+		configureInterface(name, unix.SIOCSIFADDR, func(request *unix.Ifreq) { _ = request.SetInet4Addr(prefix.Addr().Next().AsSlice()) }),
+		configureInterface(name, unix.SIOCSIFNETMASK, func(request *unix.Ifreq) { _ = request.SetInet4Addr(net.CIDRMask(prefix.Bits(), 32)) }),
+		configureInterface(name, unix.SIOCSIFFLAGS, func(request *unix.Ifreq) { request.SetUint16(unix.IFF_UP) }),
 	)
+}
+
+// bindLoopback returns a net.Dialer's Control that binds to 127.0.0.1, and reports the port before the first packet.
+func bindLoopback(reportPort func(port uint16)) func(string, string, syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			var bound unix.Sockaddr
+			if err = unix.Bind(int(descriptor), &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err == nil {
+				bound, err = unix.Getsockname(int(descriptor))
+			}
+			if err == nil {
+				reportPort(uint16(bound.(*unix.SockaddrInet4).Port))
+			}
+		})
+		return errors.Join(controlErr, err)
+	}
 }

@@ -1,0 +1,255 @@
+// Package adaptation chooses the rendition of one push response from what its
+// connection delivers, and keeps the connection's queue short.
+//
+// It has no I/O or clock: each method takes the time since an arbitrary origin.
+// Before each write, the caller passes a Sample of the socket to Update. It
+// applies the Decision, writes video as far as GetWindow allows, and then adds
+// the bytes of GetPadding.
+package adaptation
+
+import (
+	"math"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// AudioOnly is the rendition of a response without video. It is below every other.
+const AudioOnly = media.MaxRenditions
+
+const never = time.Duration(math.MinInt64 / 2)
+
+var (
+	// maxQueueDelay is the data, beyond a round trip's, that a response commits to its connection.
+	maxQueueDelay = 100 * time.Millisecond
+	// A rendition is too high once a busy path has fallen maxDeficit behind its bitrate. It
+	// also is if video is maxSteadyLag late and the path has no downHeadroom to catch up.
+	maxDeficit   = 90 * time.Millisecond
+	maxSteadyLag = 400 * time.Millisecond
+	downHeadroom = 1.1
+	// A player absorbs minRewindLag in its buffer, and up to maxLag by playing more slowly.
+	minRewindLag = 250 * time.Millisecond
+	maxLag       = 700 * time.Millisecond
+	// keyframeDuration is the usual size of a keyframe beyond that of another frame, as time at the bitrate.
+	keyframeDuration = 100 * time.Millisecond
+	// The lowest rendition is given up below audioOnlyRatio of its bitrate.
+	audioOnlyRatio = 0.9
+	// A join lasts for joinDuration. It selects a rendition with joinHeadroom, since it has a backlog to catch up.
+	joinDuration       = 600 * time.Millisecond
+	joinHeadroom       = 1.2
+	maxJoinDeficit     = 30 * time.Millisecond
+	joinStepUpDuration = 200 * time.Millisecond
+	// constraintMemory is how long after the path was busy a step down is likely.
+	constraintMemory = 20 * time.Second
+)
+
+// Ladder has the bit/s that each rendition takes on the connection, audio included. It is 0 for one that the viewer cannot get.
+type Ladder [media.MaxRenditions]float64
+
+// selectRendition returns the best rendition that bitrate carries, or else the lowest, or AudioOnly if there is none.
+func (l *Ladder) selectRendition(bitrate float64) int {
+	selected := AudioOnly
+	for rendition, needed := range l {
+		if needed > 0 {
+			if selected = rendition; needed <= bitrate {
+				break
+			}
+		}
+	}
+	return selected
+}
+
+// SelectFirst returns the rendition on which a join starts, given the viewer's suggestion.
+func (l *Ladder) SelectFirst(suggested int) int {
+	if suggested != AudioOnly && l[suggested] > 0 || l.findLowest() == AudioOnly {
+		return suggested
+	}
+	return l.findLowest()
+}
+
+func (l *Ladder) findLowest() int { return l.selectRendition(0) }
+
+// findHigher returns the next rendition above rendition, or -1.
+func (l *Ladder) findHigher(rendition int) int {
+	for rendition--; rendition >= 0 && l[rendition] == 0; rendition-- {
+	}
+	return rendition
+}
+
+// Video is the position of a response.
+type Video struct {
+	// Rendition is the one that is being sent, at Bitrate on the connection. It can be
+	// other than that of the last Decision: until a keyframe, or while that is unavailable.
+	Rendition int
+	Bitrate   float64
+	// Backlog is how long the oldest unsent frame has waited, at most since the last Rewind.
+	Backlog time.Duration
+	// SinceKeyframe is the media that has been sent from the last keyframe on.
+	SinceKeyframe, KeyframeInterval time.Duration
+}
+
+// Method is the way in which a response gets to another rendition.
+type Method uint8
+
+const (
+	// AtKeyframe continues the present rendition until the other has a keyframe.
+	AtKeyframe Method = iota
+	// Rewind continues at once, with the other rendition's previous keyframe.
+	Rewind
+	// Skip drops the unsent video before the newest keyframe, if there is any.
+	Skip
+)
+
+// Decision is the rendition that a response should carry.
+type Decision struct {
+	Rendition int
+	Method    Method
+}
+
+// Controller makes the decisions of one response.
+type Controller struct {
+	path      path
+	rendition int
+	// joinEnd is never for a response that continues another.
+	startTime, joinEnd time.Duration
+	startBytes         int64
+	// deficit is the time by which the path has fallen behind the rendition during shortfall.
+	deficit   time.Duration
+	shortfall transfer
+	probe     probe
+}
+
+// New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
+func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controller {
+	c := &Controller{path: newPath(now, sample), rendition: rendition, startTime: now, joinEnd: never, startBytes: sample.WrittenBytes, probe: newProbe(now)}
+	if isJoin {
+		c.joinEnd = now + joinDuration
+	}
+	return c
+}
+
+// Update takes the state of the connection and of the response.
+func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, video Video) Decision {
+	busy := c.path.update(now, sample)
+	lag := video.Backlog + c.path.queueDelay
+	if c.IsJoining(now) && video.Rendition != AudioOnly {
+		if c.updateDeficit(busy, joinHeadroom*video.Bitrate); c.rendition == video.Rendition {
+			c.correctJoin(now, ladder, video)
+		}
+		return Decision{c.rendition, Rewind}
+	}
+	c.updateDeficit(busy, video.Bitrate)
+	if video.Rendition != AudioOnly {
+		c.stepDown(now, ladder, video, lag)
+	}
+	c.updateProbe(now, ladder, video, lag)
+	return c.selectMethod(now, ladder, video, lag)
+}
+
+// updateDeficit is a cumulative sum that finds the time at which the path fell below bitrate, and its rate since then.
+func (c *Controller) updateDeficit(busy transfer, bitrate float64) {
+	c.shortfall.add(busy)
+	if c.deficit += busy.duration - time.Duration(8*busy.bytes/bitrate*float64(time.Second)); c.deficit <= 0 || !c.path.isBusy() {
+		c.deficit, c.shortfall = 0, transfer{}
+	}
+}
+
+// adoptShortfall forgets the capacity from before the shortfall.
+func (c *Controller) adoptShortfall() {
+	if c.shortfall.duration < c.path.recent.duration {
+		c.path.recent = c.shortfall
+	}
+	c.deficit, c.shortfall = 0, transfer{}
+}
+
+// correctJoin selects the rendition that the join's backlog shows room for.
+func (c *Controller) correctJoin(now time.Duration, ladder *Ladder, video Video) {
+	selected := video.Rendition
+	if capacity := c.path.getCapacity(now); c.deficit > maxJoinDeficit && capacity > 0 {
+		selected, c.deficit = max(selected, ladder.selectRendition(capacity/joinHeadroom)), 0
+	} else if elapsed := now - c.startTime - c.path.getBaseRoundTrip(); elapsed < joinStepUpDuration && c.path.busyTime == never && c.path.writeCount == 0 {
+		achieved := transfer{float64(c.path.DeliveredBytes - c.startBytes), max(elapsed, minBusyTime)}
+		selected = min(selected, ladder.selectRendition(achieved.getBitrate()/joinHeadroom))
+	}
+	if selected != AudioOnly {
+		c.rendition = selected
+	}
+}
+
+func (c *Controller) stepDown(now time.Duration, ladder *Ladder, video Video, lag time.Duration) {
+	hasDeficit := c.deficit > maxDeficit
+	if hasDeficit {
+		c.adoptShortfall()
+	}
+	capacity, lowest := c.path.getCapacity(now), ladder.findLowest()
+	switch {
+	case capacity == 0 || lowest == AudioOnly:
+	case video.Rendition >= lowest:
+		if lag > maxLag && capacity < audioOnlyRatio*video.Bitrate {
+			c.lower(now, AudioOnly)
+		}
+	case hasDeficit || lag > maxSteadyLag && c.path.isBusy() && capacity < downHeadroom*video.Bitrate:
+		c.lower(now, ladder.selectRendition(min(capacity/downHeadroom, video.Bitrate-1)))
+	}
+}
+
+func (c *Controller) lower(now time.Duration, rendition int) {
+	if rendition > c.rendition {
+		c.rendition = rendition
+		c.probe.observeStepDown(now)
+	}
+}
+
+// selectMethod compares the lags that the ways to a lower rendition cause.
+func (c *Controller) selectMethod(now time.Duration, ladder *Ladder, video Video, lag time.Duration) Decision {
+	decision, capacity := Decision{Rendition: c.rendition}, c.path.getCapacity(now)
+	if lag > maxLag {
+		decision.Method = Skip
+	}
+	if c.rendition <= video.Rendition || c.rendition == AudioOnly || capacity == 0 || !c.path.isBusy() {
+		return decision
+	}
+	scale := func(duration time.Duration, factor float64) time.Duration {
+		return time.Duration(float64(duration) * factor)
+	}
+	bestLag := lag + scale(max(0, video.KeyframeInterval-video.SinceKeyframe), video.Bitrate/capacity-1)
+	for rendition, tolerated := c.rendition, minRewindLag; rendition < AudioOnly && bestLag > tolerated; rendition++ {
+		if rewindLag := lag + scale(video.SinceKeyframe+keyframeDuration, ladder[rendition]/capacity); ladder[rendition] > 0 && rewindLag < bestLag {
+			decision, bestLag = Decision{rendition, Rewind}, rewindLag
+		}
+		tolerated = maxLag
+	}
+	c.rendition = decision.Rendition
+	return decision
+}
+
+// ObserveSwitch records that the viewer has changed from one rendition to another.
+func (c *Controller) ObserveSwitch(now time.Duration) {
+	if c.deficit, c.shortfall = 0, (transfer{}); !c.IsJoining(now) {
+		c.probe.chargeSwitch(now)
+	}
+}
+
+// IsJoining reports whether the viewer is unlikely to be playing yet.
+func (c *Controller) IsJoining(now time.Duration) bool { return now < c.joinEnd }
+
+// IsConstrained reports whether the path has recently been the limit, so that a step down is likely.
+func (c *Controller) IsConstrained(now time.Duration) bool {
+	return now-c.path.busyTime < constraintMemory
+}
+
+// GetCapacity returns the estimated bit/s of the path, or 0 if it is unknown.
+func (c *Controller) GetCapacity(now time.Duration) int {
+	return int(max(c.path.getCapacity(now), c.probe.provenBitrate))
+}
+
+// GetWindow returns how many bytes the response may write after the last sample, at a rendition with bitrate.
+// A message that starts within them may exceed them.
+func (c *Controller) GetWindow(now time.Duration, bitrate float64) int {
+	capacity := c.path.getCapacity(now)
+	if capacity == 0 || !c.path.isBusy() {
+		capacity = max(capacity, 2*bitrate)
+	}
+	window := max(capacity, bitrate/2) / 8 * (c.path.getBaseRoundTrip() + maxQueueDelay).Seconds()
+	return int(window) - int(c.path.WrittenBytes-c.path.DeliveredBytes)
+}

@@ -1,0 +1,146 @@
+package adaptation
+
+import "time"
+
+var (
+	// A path is busy when more than ackTolerance bytes, which a delayed acknowledgement
+	// may leave, are overdue by jitterTolerance.
+	ackTolerance    int64 = 1500
+	jitterTolerance       = 15 * time.Millisecond
+	// capacityWindow is the busy time that the capacity is a mean of, and minBusyTime the least that gives one.
+	capacityWindow = 500 * time.Millisecond
+	minBusyTime    = 60 * time.Millisecond
+	// capacityLifetime is how long after the path was last busy its capacity is known.
+	capacityLifetime = 1500 * time.Millisecond
+)
+
+const (
+	// The base round trip is the lowest of the last one to two baseRoundTripPeriod, so it follows a change of route.
+	baseRoundTripPeriod = 2 * time.Second
+	// maxSampleInterval is the longest time between two busy samples in which the path cannot have been idle for long.
+	maxSampleInterval = 45 * time.Millisecond
+	// minWriteInterval is the resolution of the times of writes.
+	minWriteInterval = 10 * time.Millisecond
+	maxWriteCount    = 32
+)
+
+// Sample is the state of a connection just before a write.
+type Sample struct {
+	// WrittenBytes counts what the connection has taken, and DeliveredBytes what the peer has acknowledged.
+	WrittenBytes, DeliveredBytes int64
+	// RoundTrip is the smoothed round-trip time.
+	RoundTrip time.Duration
+	// IsPaused is true while congestion control sends nearly nothing, to measure the round trip.
+	IsPaused bool
+}
+
+// transfer is the bytes that a busy path has delivered in some time.
+type transfer struct {
+	bytes    float64
+	duration time.Duration
+}
+
+func (t *transfer) add(other transfer) {
+	t.bytes, t.duration = t.bytes+other.bytes, t.duration+other.duration
+}
+
+func (t transfer) getBitrate() float64 { return 8 * t.bytes / t.duration.Seconds() }
+
+// write states that the bytes before end, and after those of the previous write, were written at time.
+type write struct {
+	time time.Duration
+	end  int64
+}
+
+// path measures the queue of a connection, and its capacity while it has a queue.
+type path struct {
+	Sample
+	sampleTime time.Duration
+	// writes[:writeCount] are not completely delivered.
+	writes     [maxWriteCount]write
+	writeCount int
+	// roundTrips has the lowest of the period that began at periodStart, and of the one before.
+	roundTrips  [2]time.Duration
+	periodStart time.Duration
+	// queueDelay is the time by which the oldest bytes are overdue.
+	queueDelay time.Duration
+	// stalledTime is the busy time since bytes were last delivered.
+	stalledTime time.Duration
+	recent      transfer
+	busyTime    time.Duration
+}
+
+func newPath(now time.Duration, sample Sample) path {
+	return path{Sample: sample, sampleTime: now, periodStart: now, busyTime: never, roundTrips: [2]time.Duration{sample.RoundTrip, sample.RoundTrip}}
+}
+
+func (p *path) getBaseRoundTrip() time.Duration { return min(p.roundTrips[0], p.roundTrips[1]) }
+
+func (p *path) isBusy() bool { return p.queueDelay > jitterTolerance }
+
+// getCapacity returns the bit/s that the path has delivered while it was busy, or 0 if that was not recently.
+func (p *path) getCapacity(now time.Duration) float64 {
+	if p.recent.duration < minBusyTime || now-p.busyTime > capacityLifetime {
+		return 0
+	}
+	return max(1, p.recent.getBitrate())
+}
+
+// update takes the next sample, and returns the transfer since the previous one if the path was busy throughout.
+func (p *path) update(now time.Duration, sample Sample) (busy transfer) {
+	previous, interval, wasBusy := p.Sample, now-p.sampleTime, p.isBusy()
+	if sample.WrittenBytes > previous.WrittenBytes {
+		p.recordWrite(write{p.sampleTime, sample.WrittenBytes})
+	}
+	if now-p.periodStart >= baseRoundTripPeriod {
+		p.roundTrips, p.periodStart = [2]time.Duration{sample.RoundTrip, p.roundTrips[0]}, now
+	}
+	// Selective acknowledgements are counted in whole segments, so DeliveredBytes can fall a little.
+	sample.DeliveredBytes = max(sample.DeliveredBytes, previous.DeliveredBytes)
+	p.Sample, p.sampleTime, p.roundTrips[0] = sample, now, min(p.roundTrips[0], sample.RoundTrip)
+	p.measureQueue(now)
+	busy.bytes = float64(sample.DeliveredBytes - previous.DeliveredBytes)
+	switch {
+	case sample.IsPaused || previous.IsPaused || !p.isBusy():
+		p.stalledTime = 0
+		return transfer{}
+	case p.queueDelay >= interval || wasBusy && interval <= maxSampleInterval:
+		busy.duration = interval
+	case p.queueDelay+p.getBaseRoundTrip() >= interval && p.queueDelay > maxSampleInterval && previous.WrittenBytes-previous.DeliveredBytes <= ackTolerance:
+		busy.duration = p.queueDelay // The previous write went to an idle path, and is still arriving.
+	default:
+		return transfer{}
+	}
+	// A retransmission stops acknowledgements too, and they then cover everything behind it.
+	if p.stalledTime += busy.duration; busy.bytes == 0 {
+		return transfer{}
+	}
+	busy.duration, p.stalledTime = p.stalledTime, 0
+	if now-p.busyTime > capacityLifetime {
+		p.recent = transfer{}
+	}
+	if p.recent.add(busy); p.recent.duration > capacityWindow {
+		p.recent = transfer{p.recent.bytes * capacityWindow.Seconds() / p.recent.duration.Seconds(), capacityWindow}
+	}
+	p.busyTime = now
+	return busy
+}
+
+func (p *path) recordWrite(added write) {
+	if p.writeCount == maxWriteCount || p.writeCount > 0 && added.time-p.writes[p.writeCount-1].time < minWriteInterval {
+		p.writes[p.writeCount-1].end = added.end
+	} else {
+		p.writes[p.writeCount] = added
+		p.writeCount++
+	}
+}
+
+func (p *path) measureQueue(now time.Duration) {
+	deliveredCount := 0
+	for deliveredCount < p.writeCount && p.writes[deliveredCount].end <= p.DeliveredBytes+ackTolerance {
+		deliveredCount++
+	}
+	if p.writeCount, p.queueDelay = copy(p.writes[:], p.writes[deliveredCount:p.writeCount]), 0; p.writeCount > 0 {
+		p.queueDelay = max(0, now-p.writes[0].time-p.getBaseRoundTrip())
+	}
+}

@@ -1,0 +1,272 @@
+package edge
+
+import (
+	"bytes"
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/delivery/adaptation"
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/push"
+)
+
+const (
+	// samplingInterval is the period at which a response measures a connection that limits it, if no chunk wakes it.
+	samplingInterval = 20 * time.Millisecond
+	// A rendition takes framingRatio times its bitrate, plus the headers of its parts or chunks in bit/s.
+	framingRatio       = 1.02
+	partHeaderBitrate  = 12_000
+	chunkHeaderBitrate = 75_000
+	// defaultKeyframeInterval applies until the edge has seen two keyframes.
+	defaultKeyframeInterval = 4 * time.Second
+)
+
+var paddingMessages = bytes.Repeat(push.AppendPadding(nil), 512)
+
+// sampler wakes the responses that wait for their connection.
+type sampler struct {
+	signal      httpserver.Signal
+	isScheduled atomic.Bool
+}
+
+func (s *sampler) wait(output *httpserver.Output) {
+	if !s.isScheduled.Load() && !s.isScheduled.Swap(true) {
+		time.AfterFunc(samplingInterval, func() {
+			s.isScheduled.Store(false)
+			s.signal.Broadcast(httpserver.AllTopics)
+		})
+	}
+	output.Wait(&s.signal, 0)
+}
+
+// adaptiveStream is the state of a response whose rendition the edge chooses.
+type adaptiveStream struct {
+	socket httpserver.Socket
+	// controller is nil until the response has a position.
+	controller *adaptation.Controller
+	// window is how many bytes this Poll may write, apart from entries and audio parts.
+	window int
+	// hasBytesInFlight is that of this Poll's sample.
+	hasBytesInFlight bool
+	// rewoundTracks have been sent from rewindIndex on, and must not be again.
+	rewoundTracks media.TrackSet
+	rewindIndex   uint64
+}
+
+func toRendition(track media.Track) int {
+	if track.IsVideo() {
+		return track.Rendition()
+	}
+	return adaptation.AudioOnly
+}
+
+func toTrack(rendition int) media.Track {
+	if rendition == adaptation.AudioOnly {
+		return media.TrackIndex
+	}
+	return media.VideoTrack(rendition)
+}
+
+// findLowestRendition returns TrackIndex if f has no video.
+func (f *formats) findLowestRendition() media.Track {
+	for rendition := media.MaxRenditions - 1; rendition >= 0; rendition-- {
+		if track := media.VideoTrack(rendition); f[track] != nil {
+			return track
+		}
+	}
+	return media.TrackIndex
+}
+
+// estimateBitrate returns what track takes on a connection. A path that is too slow
+// for the chunks of the lowest rendition gets its parts.
+func (e *exchange) estimateBitrate(formats *formats, track media.Track, now time.Time) float64 {
+	if formats[track] == nil {
+		return partHeaderBitrate
+	}
+	bitrate := framingRatio * float64(formats.getTotalBitrate(track))
+	if track != formats.findLowestRendition() && e.isStreaming(now) {
+		return bitrate + chunkHeaderBitrate
+	}
+	return bitrate + partHeaderBitrate
+}
+
+func (e *exchange) isStreaming(now time.Time) bool {
+	return e.acceptsChunks() && (e.channel.chunks[e.track].isFlowing(now) || e.channel.chunks[media.TrackAudio].isFlowing(now))
+}
+
+func (e *exchange) buildLadder(formats *formats, now time.Time) (ladder adaptation.Ladder) {
+	for track := range e.push.offered.All() {
+		if track.IsVideo() && formats[track] != nil && track >= min(e.push.request.MaxRendition, formats.findLowestRendition()) {
+			ladder[track.Rendition()] = e.estimateBitrate(formats, track, now)
+		}
+	}
+	return ladder
+}
+
+// adapt measures the connection and applies the controller's decision. It returns the view to use.
+func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time) *view {
+	stream, adaptive, elapsed := e.push, e.push.adaptive, now.Sub(e.startTime)
+	formats, sample := current.newest().formats, adaptation.Sample(adaptive.socket.Measure())
+	ladder := e.buildLadder(formats, now)
+	if adaptive.controller == nil {
+		e.startAdapting(output, current, sample, &ladder, now)
+	}
+	decision := adaptive.controller.Update(elapsed, sample, &ladder, adaptation.Video{
+		Rendition: toRendition(e.track), Bitrate: e.estimateBitrate(formats, e.track, now), Backlog: e.measureVideoBacklog(current, now),
+		SinceKeyframe: stream.video.cursor.end - stream.video.keyframeStart, KeyframeInterval: current.keyframeInterval,
+	})
+	if preferred := toTrack(decision.Rendition); preferred != stream.preferred {
+		if stream.preferred, stream.switchReason = preferred, push.SwitchCongestion; decision.Rendition < toRendition(e.track) {
+			stream.switchReason = push.SwitchHeadroom
+		}
+		e.planSubstitute(current)
+		stream.settledSerial = 0
+	}
+	current = e.applyMethod(output, current, decision.Method, now)
+	adaptive.window = adaptive.controller.GetWindow(elapsed, e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now))
+	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
+	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
+	return current
+}
+
+func (e *exchange) startAdapting(output *httpserver.Output, current *view, sample adaptation.Sample, ladder *adaptation.Ladder, now time.Time) {
+	stream := e.push
+	isJoin := stream.request.IsJoin || !stream.request.Resume
+	rendition := toRendition(e.track)
+	if isJoin {
+		rendition = ladder.SelectFirst(rendition)
+	}
+	stream.adaptive.controller = adaptation.New(now.Sub(e.startTime), sample, rendition, isJoin)
+	stream.preferred, stream.switchReason = toTrack(rendition), push.SwitchStart
+	if stream.preferred != e.track {
+		stream.gapCause, stream.video = push.CauseKeyframe, trackOutput{}
+		e.setVideoTrack(stream.preferred)
+	}
+	e.announceTrack(output, stream.nextVideo, now)
+	e.planSubstitute(current)
+}
+
+// measureVideoBacklog returns how long the oldest unsent frame that the edge has has waited for this response.
+func (e *exchange) measureVideoBacklog(current *view, now time.Time) (backlog time.Duration) {
+	stream := e.push
+	if e.track == media.TrackIndex || stream.gapCause != 0 {
+		return 0
+	}
+	if unsent := e.channel.chunks[e.track].findUnsent(&stream.video.cursor); len(unsent) > 0 && unsent[0].FirstFrame <= stream.video.cursor.nextFrame && e.acceptsChunks() {
+		backlog = now.Sub(unsent[0].arrivalTime)
+	}
+	if slot := current.find(stream.nextVideo); slot != nil && e.measureCoverage(&stream.video, slot, e.track) != coverageFull {
+		if part := slot.loadPart(e.track); part != nil {
+			backlog = max(backlog, now.Sub(part.arrivalTime))
+		}
+	}
+	return max(0, min(backlog, now.Sub(stream.backlogStart))-e.service.admission.getWriteInterval())
+}
+
+// applyMethod makes the changes of track that do not wait for a keyframe.
+func (e *exchange) applyMethod(output *httpserver.Output, current *view, method adaptation.Method, now time.Time) *view {
+	stream := e.push
+	switch {
+	case stream.substitute == media.TrackIndex && e.track != media.TrackIndex:
+		e.switchTrack(output, media.TrackIndex, stream.nextVideo, now)
+	case e.track == media.TrackIndex && stream.substitute != media.TrackIndex:
+		e.restartAt(output, e.findResumeIndex(current, now), now)
+	case method == adaptation.Rewind && stream.substitute != e.track:
+		index := e.findRewindIndex(current)
+		if adaptive := stream.adaptive; index != adaptive.rewindIndex {
+			adaptive.rewindIndex, adaptive.rewoundTracks = index, 0
+		}
+		current = e.channel.requireVideo(current, stream.substitute, min(index, current.newest().entry.Index), now)
+		slot := current.find(index)
+		hasArrived := slot != nil && slot.loadPart(stream.substitute) != nil
+		if !stream.adaptive.rewoundTracks.Contains(stream.substitute) && (hasArrived || stream.substitute > e.track) {
+			stream.adaptive.rewoundTracks = stream.adaptive.rewoundTracks.With(e.track)
+			e.restartAt(output, index, now)
+		}
+	case method == adaptation.Skip && e.track != media.TrackIndex:
+		keyframe := current.window[current.findKeyframe(stream.substitute, len(current.window)-1)]
+		if index := keyframe.entry.Index; keyframe.startsVideo(stream.substitute) && index > stream.nextVideo && index <= stream.nextEntry &&
+			keyframe.entry.Start > stream.video.cursor.end+stream.video.cursor.getTolerance() {
+			e.omitVideo(output, index, push.CauseSlowReader)
+			stream.video.cursor.hasPassedIndex, stream.settledSerial = false, 0
+		}
+	}
+	return current
+}
+
+// restartAt continues the video with the substitute's first keyframe from index on.
+func (e *exchange) restartAt(output *httpserver.Output, index uint64, now time.Time) {
+	stream := e.push
+	e.switchTrack(output, stream.substitute, index, now)
+	stream.nextVideo, stream.gapCause, stream.backlogStart, stream.shedBefore, stream.settledSerial = index, push.CauseKeyframe, now, 0, 0
+}
+
+// findRewindIndex returns the index of the substitute's keyframe from which the response's next frame can be decoded, or an earlier one without a part.
+func (e *exchange) findRewindIndex(current *view) uint64 {
+	stream := e.push
+	position, found := current.search(stream.nextVideo - 1)
+	if next := current.find(stream.nextVideo); !found || stream.gapCause != 0 || next != nil && next.startsVideo(stream.substitute) ||
+		stream.video.keyframeStart > current.window[position].entry.End()-stream.video.cursor.getTolerance() {
+		return stream.nextVideo
+	}
+	return current.window[current.findKeyframe(stream.substitute, position)].entry.Index
+}
+
+// findResumeIndex returns where video returns after audio only: at the last keyframe if it catches up before the next.
+func (e *exchange) findResumeIndex(current *view, now time.Time) uint64 {
+	stream, newest := e.push, current.newest()
+	keyframe := current.window[current.findKeyframe(stream.substitute, len(current.window)-1)]
+	speed := float64(stream.adaptive.controller.GetCapacity(now.Sub(e.startTime))) / e.estimateBitrate(newest.formats, stream.substitute, now)
+	elapsed := newest.entry.End() - keyframe.entry.Start
+	if keyframe.startsVideo(stream.substitute) && keyframe.entry.Index > stream.nextVideo && float64(elapsed) < (speed-1)*float64(current.keyframeInterval-elapsed) {
+		return keyframe.entry.Index
+	}
+	return max(stream.nextEntry, stream.nextVideo+1)
+}
+
+// listStandbyTracks returns the renditions that a step down may need at once.
+func (e *exchange) listStandbyTracks(current *view, now time.Time) (tracks media.TrackSet) {
+	if adaptive := e.push.adaptive; adaptive != nil && adaptive.controller.IsConstrained(now.Sub(e.startTime)) {
+		formats := current.newest().formats
+		for track := range e.push.offered.All() {
+			if track.IsVideo() && formats[track] != nil && (track > e.track && e.track != media.TrackIndex || track == formats.findLowestRendition()) {
+				tracks = tracks.With(track)
+			}
+		}
+	}
+	return tracks
+}
+
+// getVideoLimit returns the size of the Poll's output below which another video message may start.
+func (e *exchange) getVideoLimit() int {
+	if e.push.adaptive != nil {
+		return min(maxPushBatchBytes, e.push.adaptive.window)
+	}
+	return maxPushBatchBytes
+}
+
+// isCongested reports whether the connection was full before this Poll. Parts then replace chunks, which have more headers.
+func (e *exchange) isCongested() bool { return e.push.adaptive != nil && e.push.adaptive.window <= 0 }
+
+// isWindowFull reports whether the connection has all the data that it should.
+func (e *exchange) isWindowFull(output *httpserver.Output) bool {
+	return e.push.adaptive != nil && output.Size() >= e.push.adaptive.window
+}
+
+// finishAdaptivePoll adds padding, and reports whether the response waits for the sampler instead of its channel.
+func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) bool {
+	adaptive, elapsed := e.push.adaptive, now.Sub(e.startTime)
+	controller := adaptive.controller
+	if controller.IsProbing() {
+		size := controller.GetPadding(elapsed, output.Size())
+		output.Write(paddingMessages[:min(len(paddingMessages), size-size%push.PaddingSize)])
+	}
+	isLimited := controller.IsProbing() || e.isWindowFull(output) || controller.IsConstrained(elapsed) && (adaptive.hasBytesInFlight || output.Size() > 0)
+	if controller.IsJoining(elapsed) || isLimited && !e.isStreaming(now) {
+		e.service.sampler.wait(output)
+		return true
+	}
+	return false
+}
