@@ -344,7 +344,7 @@ func (e *mockEdge) isWithdrawn(track media.Track) bool {
 func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
-		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(), Adapts: e.adapts,
+		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(), Adapts: e.adapts, IsImmediate: e.show.isStreamed,
 		Position: &push.Position{
 			Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, CaptureTimeMicroseconds: newest.CaptureTime.UnixMicro(),
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,

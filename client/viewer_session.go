@@ -85,6 +85,7 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 		v.route.alternates = session.Alternates
 	}
 	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
+	v.buffer.Pacer.IsImmediate = session.IsImmediate && v.acceptsChunks()
 	v.ladder.SetEdgeAdapts(session.Adapts && v.options.Protocol != ProtocolHLS)
 	v.applyTracks(now, session)
 	v.setDegraded(session.State == push.StateDegraded)

@@ -178,7 +178,7 @@ func TestViewerPlaysAtItsTarget(t *testing.T) {
 		assertGapAtMost(t, 0, v.video)
 		for _, played := range v.audio {
 			if require.Less(t, v.measureDelay(played), 850*time.Millisecond); played.Start.Sub(v.joined) > 4*time.Second {
-				require.InDelta(t, 560, v.measureDelay(played).Milliseconds(), 40)
+				require.InDelta(t, 610, v.measureDelay(played).Milliseconds(), 40)
 			}
 			require.InDelta(t, v.measureDelay(played).Milliseconds(), played.Delay.Milliseconds(), 5, "the viewer's own estimate")
 		}

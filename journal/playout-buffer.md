@@ -35,7 +35,7 @@ Each row changes one thing from the base: a margin of 50 ms, half the range, two
 | Chosen, plus up to 100 ms after any stall, decaying by 2 ms a second | 326, 0 | 358, 0.26% | 346, 0.35% | 775, 0.05%, 0.91% | 19, 64 |
 | The same after a second stall within 30 s | 326, 0 | 352, 0.26% | 341, 0.37% | 762, 0.09%, 0.96% | 19, 65 |
 
-- **The margin is the trade.** 230 ms less delay makes a site's loss cost 2.5 times the stalls. A margin of 100 ms removes the stalls of a busy machine, and misses the p50 of 350 ms. `minDelay` selects that trade for one player.
+- **The margin is the trade.** 230 ms less delay makes a site's loss cost 2.5 times the stalls. A margin of 100 ms removes the stalls of a busy machine, and misses the p50 of 350 ms. I first chose 50 ms for all channels. The distribution engineer, a model, then saw 0.6 to 1.0% of stalls whenever the shared machine paused, which is near the limit of P5. So 50 ms is now only for `release: immediate`, and 100 ms is the default.
 - **Half speed is worth more than any estimator.** It divides stalls by up to five at no cost in the median. It now applies to late video too, up to a delay of 1.38 s. Without that limit, a link at the lowest bitrate played over 1.5 s for seconds, and its time out of budget rose from under 12% to 16%.
 - **Every estimator lay on one curve.** On the mobile trace I also tried the highest or second highest excess of the last 16 to 64 s. At a median near 795 ms, that, a larger margin and a held target all left 1.25 to 1.31% without video. I had expected a long memory to win, as in jitter buffers for calls. So the choice is by rate changes, each of which costs Chromium about one picture.
 

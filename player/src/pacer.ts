@@ -10,7 +10,8 @@ export const HANDOVER_MEMORY = 3000;
 const MAX_BUDGET = 1500;
 const BUDGET_MARGIN = 120;
 export const MAX_TARGET = MAX_BUDGET - BUDGET_MARGIN;
-const ARRIVAL_MARGIN = 50;
+const DEFAULT_MARGIN = 100;
+const IMMEDIATE_MARGIN = 50;
 const OVERDUE_MARGIN = 25;
 const PERIOD_DURATION = 400;
 const PERIOD_COUNT = 10;
@@ -26,6 +27,8 @@ export class Pacer {
   reserve = 0;
   /** The channel's delay budget, or 0 if it is unknown. */
   budget = 0;
+  /** Whether the channel shows frames before they are saved. */
+  isImmediate = false;
   #periodStart = 0;
   #arrivalTime = 0;
   /** The highest age of each period, newest first. */
@@ -68,8 +71,9 @@ export class Pacer {
     this.#lowestAge = Math.min(...this.#ages.slice(Math.min(1, this.#ages.length - 1)));
     this.#highestAge = Math.max(sorted.at(-1 - IGNORED_COUNT) ?? 0, this.#lowestAge);
     const range = this.#highestAge - this.#lowestAge;
-    const jitterTarget = Math.min(this.#highestAge + ARRIVAL_MARGIN + range / 2, MAX_TARGET);
-    const target = Math.max(jitterTarget, Math.min(age, this.#ages[1] ?? age) + ARRIVAL_MARGIN);
+    const margin = this.isImmediate ? IMMEDIATE_MARGIN : DEFAULT_MARGIN;
+    const jitterTarget = Math.min(this.#highestAge + margin + range / 2, MAX_TARGET);
+    const target = Math.max(jitterTarget, Math.min(age, this.#ages[1] ?? age) + margin);
     const held = Math.min(this.#arrivalTarget - (now - this.#arrivalTime) / DECAY_DIVISOR, MAX_TARGET);
     this.#arrivalTarget = !isFirst && held - target <= RELEASE_MARGIN + 2 * range ? Math.max(target, held) : target;
     this.#arrivalTime = now;

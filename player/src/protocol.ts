@@ -41,6 +41,7 @@ export interface SessionTrack {
 export interface Session {
   report_interval_ms?: number;
   budget_ms?: number;
+  immediate?: boolean;
   /** True if the edge selects the rendition of a response with adapt. */
   adapts?: boolean;
   edge: Edge;

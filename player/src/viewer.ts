@@ -574,9 +574,10 @@ export class Viewer implements RouterHost {
     if (!playout.accepts(this.#bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0)) onEnd(new Error("tracks changed"));
   }
 
-  #applyEdge({ edge, alternates, state, budget_ms, adapts }: Session): void {
+  #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate }: Session): void {
     this.ladder.edgeAdapts = adapts === true && this.protocol !== "hls";
     this.#options.playout.pacer.budget = budget_ms ?? 0;
+    this.#options.playout.pacer.isImmediate = immediate === true && this.protocol !== "hls";
     [this.#sessionTime, this.router.edge, this.degraded] = [performance.now(), edge, state === "degraded"];
     // During a fault, the order of the alternates records which ones have been tried.
     if (this.router.alternates.length === 0 || this.#sessionTime - this.timelyAudioTime < SILENCE_TIMEOUT)

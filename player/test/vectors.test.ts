@@ -70,6 +70,7 @@ for (const vector of ladderVectors) {
 for (const vector of pacerVectors) {
   test(`pacer: ${vector.name}`, () => {
     const pacer = new Pacer(vector.min_delay ?? 0, vector.tolerance ?? 15);
+    pacer.isImmediate = vector.immediate ?? false;
     pacer.budget = vector.budget ?? 0;
     for (const step of vector.steps as PacerStep[]) {
       if ("restart" in step) pacer.restart();

@@ -77,6 +77,7 @@ func (c *channel) fetchRecord() {
 func (c *channel) applyRecord(record *cluster.Channel) {
 	c.record.Store(record)
 	c.next.isPrivate, c.next.accessVersion, c.next.budget = record.Private, record.AccessVersion, record.Budget
+	c.next.isImmediate = record.GetRelease() == cluster.ReleaseImmediate
 	if record.Budget <= 0 {
 		c.next.budget = cluster.DefaultBudget
 	}

@@ -35,6 +35,7 @@ type view struct {
 	isClosed, isPrivate bool
 	accessVersion       uint64
 	budget              time.Duration
+	isImmediate         bool
 	// keyframeInterval is the time between the last two keyframes.
 	keyframeInterval time.Duration
 	status           *status

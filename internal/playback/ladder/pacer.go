@@ -22,9 +22,11 @@ const (
 	budgetMargin = 120 * time.Millisecond
 	// MaxTarget is the highest target of a path that delivers within it.
 	MaxTarget = maxBudget - budgetMargin
-	// arrivalMargin is the buffer that is left when a recurring late span arrives.
-	// Audio is overdue when it is overdueMargin later than that.
-	arrivalMargin = 50 * time.Millisecond
+	// defaultMargin is the buffer that is left when a recurring late span arrives. A channel that
+	// has chosen the least delay waits for no disk, and gets immediateMargin.
+	defaultMargin   = 100 * time.Millisecond
+	immediateMargin = 50 * time.Millisecond
+	// Media is overdue when it is overdueMargin later than such a span.
 	overdueMargin = 25 * time.Millisecond
 	// The target covers the arrivals in periodCount periods of periodDuration, except the
 	// ignoredCount worst: a late span that does not recur costs less than a high delay for
@@ -45,6 +47,8 @@ type Pacer struct {
 	Reserve time.Duration
 	// Budget is the channel's delay budget, or 0 if it is unknown. It limits Reserve, but no margin for measured arrivals.
 	Budget time.Duration
+	// IsImmediate is true if the channel shows frames before they are saved.
+	IsImmediate bool
 
 	minDelay time.Duration
 	// tolerance is the excess delay at which catch-up starts on a steady path. Browsers use a higher one.
@@ -77,7 +81,10 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 	// With chunks, the current period may have seen only the early track so far.
 	p.lowestAge, p.highestAge = slices.Min(p.ages[min(1, p.usedCount-1):p.usedCount]), sorted[max(p.usedCount-1-ignoredCount, 0)]
 	p.highestAge = max(p.highestAge, p.lowestAge)
-	ageRange := p.highestAge - p.lowestAge
+	ageRange, arrivalMargin := p.highestAge-p.lowestAge, defaultMargin
+	if p.IsImmediate {
+		arrivalMargin = immediateMargin
+	}
 	// A wide range predicts arrivals beyond it.
 	target := min(p.highestAge+arrivalMargin+ageRange/2, MaxTarget)
 	// A path that has become slower, even than MaxTarget, is played late instead of with constant stalls.

@@ -18,6 +18,7 @@ type vector[Step any] struct {
 	InitialBandwidth  int  `json:"initial_bandwidth"`
 	MaxBitrate        int  `json:"max_bitrate"`
 	EdgeAdapts        bool `json:"edge_adapts"`
+	Immediate         bool
 	Budget, Tolerance time.Duration
 	MinDelay          time.Duration `json:"min_delay"`
 	Position          Planner
@@ -108,6 +109,7 @@ type pacerStep struct {
 func TestPacerVectors(t *testing.T) {
 	runVectors(t, "testdata/pacer.json", func(t *testing.T, vector vector[pacerStep]) {
 		pacer := NewPacer(vector.MinDelay * time.Millisecond)
+		pacer.IsImmediate = vector.Immediate
 		pacer.Budget, pacer.tolerance = vector.Budget*time.Millisecond, cmp.Or(vector.Tolerance*time.Millisecond, pacer.tolerance)
 		for index, step := range vector.Steps {
 			if step.Restart {

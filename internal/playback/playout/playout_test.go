@@ -39,6 +39,7 @@ func newFixture() *fixture {
 func newAdaptiveFixture() *fixture {
 	f := new(fixture)
 	f.Buffer = New(f, 0)
+	f.Pacer.IsImmediate = true
 	f.IsLive = true
 	return f
 }

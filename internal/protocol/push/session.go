@@ -40,6 +40,8 @@ type Session struct {
 	// HeldMicroseconds is the time between the request's arrival and ServerTimeMicroseconds.
 	HeldMicroseconds   int64 `json:"held_us"`
 	BudgetMilliseconds int64 `json:"budget_ms"`
+	// IsImmediate is true if the channel shows frames before they are saved.
+	IsImmediate bool `json:"immediate,omitempty"`
 	// Adapts is true if the edge supports Request.MaxRendition.
 	Adapts bool `json:"adapts,omitempty"`
 	ReportSchedule
