@@ -58,7 +58,13 @@ func startSeller(t *testing.T, script string, options ...chromedp.ExecAllocatorO
 	const recordErrors = `globalThis.pageErrors = []; addEventListener("error", ({ message }) => pageErrors.push(message));
 		addEventListener("unhandledrejection", ({ reason }) => pageErrors.push(String(reason)));
 		addEventListener("securitypolicyviolation", ({ blockedURI }) => pageErrors.push(blockedURI));`
-	return seller{startBrowserWithScript(t, recordErrors+script, append(defaults, options...)...)}
+	tab := startBrowserWithScript(t, recordErrors+script, append(defaults, options...)...)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(evaluate[string](tab, "JSON.stringify([document.body.innerText, pageErrors, globalThis.getBroadcastStats?.()])"))
+		}
+	})
+	return seller{tab}
 }
 
 func (s seller) open(pageURL string) {

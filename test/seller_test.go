@@ -108,7 +108,8 @@ func TestSellerFollowsAnUplinkThatCollapses(t *testing.T) {
 	logStats := func(duration time.Duration, isDone func(sellerStats) bool) {
 		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
 			stats := show.host.readStats()
-			if t.Logf("%.0f bit/s, %+v", measureBitrate(show.host.listPictures(), time.Now()), stats); isDone(stats) {
+			if t.Logf("target %d, encoder %d, output %.0f bit/s, round trip %.0f ms, save delay %.0f ms",
+				stats.TargetBitrate, stats.VideoBitrate, measureBitrate(show.host.listPictures(), time.Now()), stats.RoundTrip, stats.SaveDelay); isDone(stats) {
 				return
 			}
 		}
@@ -122,7 +123,9 @@ func TestSellerFollowsAnUplinkThatCollapses(t *testing.T) {
 	show.host.waitForText("#uplink", "Weak connection")
 	uplink.SetProfile(profile)
 	recoveredAt := time.Now()
-	logStats(20*time.Second, func(stats sellerStats) bool { return stats.VideoBitrate == stats.MaxVideoBitrate })
+	logStats(20*time.Second, func(stats sellerStats) bool {
+		return stats.VideoBitrate == stats.MaxVideoBitrate && measureBitrate(show.host.listPictures(), time.Now()) > 0.8*float64(stats.MaxVideoBitrate)
+	})
 	checkTarget(t, "return of the full bitrate", float64(time.Since(recoveredAt).Milliseconds()), 10000)
 	assert.Less(t, time.Since(recoveredAt), 20*time.Second)
 

@@ -212,6 +212,8 @@ class SellerPage {
       if (track && track.readyState === "ended") return [`The ${name} has stopped`, `Choose a ${name} again.`];
       if (track?.muted) return [`The ${name} delivers nothing`, "Another application or the system has paused it."];
     }
+    const videoError = this.broadcast?.getStats().videoError;
+    if (videoError) return ["Viewers get no picture from this camera", `Choose another one. Cause: ${videoError}`];
     if (this.outcome) return this.outcome;
     return this.hasOtherHost()
       ? ["This channel is live from another device", "If you go live, you take over its show."]

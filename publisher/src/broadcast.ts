@@ -22,6 +22,8 @@ export interface BroadcastStats extends PublisherStats {
   videoBitrate: number;
   maxVideoBitrate: number;
   videoSize: Size | undefined;
+  /** Why the camera's pictures cannot be encoded, or empty. The show continues with its audio. */
+  videoError: string;
 }
 
 /** Rejects with the code "unsupported" unless this browser can broadcast. It also starts to load the audio encoder. */
@@ -80,10 +82,10 @@ export class Broadcast {
   ) {
     const clock = new MediaClock();
     const addFrame = this.addFrame.bind(this);
-    const createErrorHandler = (name: string) => (error: unknown) =>
-      publisher.close(new PublishError("encoder-failed", `encode ${name}: ${describeError(error)}`));
-    this.audio = new AudioPipeline(clock, addFrame, createErrorHandler("audio"));
-    this.video = new VideoPipeline(maxVideoBitrate, clock, () => this.getUplinkState(), addFrame, createErrorHandler("video"));
+    this.audio = new AudioPipeline(clock, addFrame, (error) =>
+      publisher.close(new PublishError("encoder-failed", `encode audio: ${describeError(error)}`)),
+    );
+    this.video = new VideoPipeline(maxVideoBitrate, clock, () => this.getUplinkState(), addFrame);
     this.done = publisher.done.finally(() => this.closePipelines());
   }
 
@@ -97,7 +99,13 @@ export class Broadcast {
 
   getStats(): BroadcastStats {
     const { video, maxVideoBitrate } = this;
-    return { ...this.publisher.getStats(), videoBitrate: video.control.bitrate, maxVideoBitrate, videoSize: video.size };
+    return {
+      ...this.publisher.getStats(),
+      videoBitrate: video.control.bitrate,
+      maxVideoBitrate,
+      videoSize: video.size,
+      videoError: video.error,
+    };
   }
 
   /** Closes every connection, as after a change of network. The show continues on new ones and loses no frame. */

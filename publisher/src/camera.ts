@@ -1,4 +1,5 @@
 // Reads the pictures of a video track.
+import type { Size } from "./encoder-control";
 
 /** Chromium has this class in a page. It also delivers while the page is hidden. */
 declare const MediaStreamTrackProcessor:
@@ -40,13 +41,15 @@ async function readFromElement(
   });
 }
 
-/** Returns picture, or in its place an upright copy. An encoder would keep a rotation only as metadata, which H.264 lacks. */
-export function makeUpright(picture: VideoFrame): VideoFrame {
+/** Reports whether picture has a rotation or a flip, which an encoder would keep only as metadata that H.264 lacks. */
+export function isTurned(picture: VideoFrame): boolean {
   const { rotation, flip } = picture as { rotation?: number; flip?: boolean };
-  if (!rotation && !flip) return picture;
-  const canvas = new OffscreenCanvas(picture.displayWidth, picture.displayHeight);
-  canvas.getContext("2d")?.drawImage(picture, 0, 0);
-  const upright = new VideoFrame(canvas, { timestamp: picture.timestamp });
-  picture.close();
-  return upright;
+  return Boolean(rotation || flip);
+}
+
+/** Returns an upright RGB copy of picture, which it draws on canvas. */
+export function redrawPicture(picture: VideoFrame, canvas: OffscreenCanvas, size: Size, init: VideoFrameInit): VideoFrame {
+  Object.assign(canvas, size);
+  canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0, size.width, size.height);
+  return new VideoFrame(canvas, init);
 }

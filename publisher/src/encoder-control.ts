@@ -1,19 +1,25 @@
 // Decides which pictures are encoded, and how. Times are in ms, and bitrates in bit/s.
 
 export const FRAME_RATE = 30;
+const FRAME_INTERVAL = 1000 / FRAME_RATE;
 const MAX_LONG_SIDE = 1280;
 const MAX_SHORT_SIDE = 720;
 const MIN_VIDEO_BITRATE = 80_000;
 /** The bitrate rises by at most this factor a second, since a new origin knows nothing about the uplink. */
-const MAX_GROWTH = 1.6;
+const MAX_GROWTH = 2;
 /** A rise reconfigures the encoder at most this often. */
-const MIN_RISE_INTERVAL = 500;
+const MIN_RISE_INTERVAL = 250;
+/**
+ * Below the first bitrate for each pixel of the full size, the picture's sides are halved, and from the second on
+ * they are whole again. An encoder that is at its coarsest quantizer exceeds its bitrate, and repays that for seconds.
+ */
+const HALVING_BITRATE = 0.8;
+const RESTORING_BITRATE = 1.2;
 /** While video has waited this long for the uplink, pictures are skipped before the encoder, which costs no keyframe. */
 const MAX_VIDEO_WAIT = 200;
+/** Pictures are also skipped while the output is this far ahead of the origin's target. */
+const MAX_EXCESS_DURATION = 500;
 const KEYFRAME_INTERVAL = 1000;
-/** Below LOW_BITRATE, a keyframe each second would take most of it. */
-const LOW_BITRATE = 800_000;
-const LOW_BITRATE_KEYFRAME_INTERVAL = 2000;
 const MIN_KEYFRAME_INTERVAL = 300;
 
 export interface Size {
@@ -21,9 +27,9 @@ export interface Size {
   height: number;
 }
 
-/** Returns the encoded size of a picture: even, and within 1280 by 720 in its own orientation. */
-export function fitSize({ width, height }: Size): Size {
-  const scale = Math.min(MAX_LONG_SIDE / Math.max(width, height), MAX_SHORT_SIDE / Math.min(width, height), 1);
+/** Returns the encoded size of a picture: even, and within 1280 by 720 in its own orientation, times factor. */
+export function fitSize({ width, height }: Size, factor: number): Size {
+  const scale = factor * Math.min(MAX_LONG_SIDE / Math.max(width, height), MAX_SHORT_SIDE / Math.min(width, height), 1);
   const scaleSide = (side: number) => Math.max(2 * Math.round((side * scale) / 2 - 0.25), 16);
   return { width: scaleSide(width), height: scaleSide(height) };
 }
@@ -36,32 +42,58 @@ export interface UplinkState {
   needsKeyframe: boolean;
 }
 
+export interface PicturePlan {
+  size: Size;
+  bitrate: number;
+  isKeyframe: boolean;
+}
+
 export class EncoderControl {
   bitrate: number;
   private changedAt = -Infinity;
   private keyframeAt = -Infinity;
+  private isHalved = false;
   /** The earliest time of the next picture at FRAME_RATE. */
   private dueAt = -Infinity;
+  /** The bits of output that the target had not covered at plannedAt. */
+  private excessBits = 0;
+  private plannedAt = -Infinity;
 
   constructor(private readonly maxBitrate: number) {
     this.bitrate = maxBitrate;
   }
 
-  /** Updates bitrate, and decides on the picture that was captured at time. isRestart is true for the first one of a size. */
-  planPicture(time: number, uplink: UplinkState, isRestart: boolean): "skip" | "delta" | "key" {
-    const target = Math.min(Math.max(uplink.targetBitrate, MIN_VIDEO_BITRATE), this.maxBitrate);
+  addOutput(byteCount: number): void {
+    this.excessBits += 8 * byteCount;
+  }
+
+  /** Returns how the picture of cameraSize that was captured at time is encoded, or undefined if it is skipped. */
+  planPicture(time: number, cameraSize: Size, uplink: UplinkState): PicturePlan | undefined {
+    const allowedBitrate = Math.max(uplink.targetBitrate, MIN_VIDEO_BITRATE);
+    const target = Math.min(allowedBitrate, this.maxBitrate);
     if (target < this.bitrate || (target > this.bitrate && time - this.changedAt >= MIN_RISE_INTERVAL)) {
       this.bitrate = Math.round(Math.min(target, this.bitrate * MAX_GROWTH ** (Math.min(time - this.changedAt, 1000) / 1000)));
       this.changedAt = time;
     }
+    this.excessBits = Math.max(this.excessBits - (allowedBitrate * Math.max(time - this.plannedAt, 1)) / 1000, 0);
+    this.plannedAt = time;
+    if (uplink.videoWait > MAX_VIDEO_WAIT || this.excessBits > (allowedBitrate * MAX_EXCESS_DURATION) / 1000) return undefined;
     // A camera's own jitter may bring a picture up to one interval early.
-    const frameInterval = 1000 / FRAME_RATE;
-    if (time < this.dueAt - frameInterval || uplink.videoWait > MAX_VIDEO_WAIT) return "skip";
-    this.dueAt = Math.max(this.dueAt + frameInterval * 0.99, time);
-    let interval = this.bitrate < Math.min(LOW_BITRATE, this.maxBitrate) ? LOW_BITRATE_KEYFRAME_INTERVAL : KEYFRAME_INTERVAL;
-    if (uplink.needsKeyframe) interval = MIN_KEYFRAME_INTERVAL;
-    if (!isRestart && time - this.keyframeAt < interval - frameInterval / 2) return "delta";
-    this.keyframeAt = time;
-    return "key";
+    if (time < this.dueAt - FRAME_INTERVAL) return undefined;
+    this.dueAt = Math.max(this.dueAt + FRAME_INTERVAL * 0.99, time);
+
+    const { width, height } = fitSize(cameraSize, 1);
+    const restoringBitrate = Math.max(
+      Math.min(RESTORING_BITRATE * width * height, this.maxBitrate),
+      HALVING_BITRATE * width * height,
+    );
+    const wasHalved = this.isHalved;
+    const interval = uplink.needsKeyframe ? MIN_KEYFRAME_INTERVAL : KEYFRAME_INTERVAL;
+    const isKeyframeDue = time - this.keyframeAt >= interval - FRAME_INTERVAL / 2;
+    if (this.bitrate < HALVING_BITRATE * width * height) this.isHalved = true;
+    else if (isKeyframeDue && this.bitrate >= restoringBitrate) this.isHalved = false;
+    const isKeyframe = isKeyframeDue || this.isHalved !== wasHalved;
+    if (isKeyframe) this.keyframeAt = time;
+    return { size: fitSize(cameraSize, this.isHalved ? 0.5 : 1), bitrate: this.bitrate, isKeyframe };
   }
 }

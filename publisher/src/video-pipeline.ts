@@ -1,6 +1,7 @@
 import type { FrameHandler } from "./audio-pipeline";
-import { makeUpright, readPictures } from "./camera";
-import { EncoderControl, FRAME_RATE, fitSize, type Size, type UplinkState } from "./encoder-control";
+import { isTurned, readPictures, redrawPicture } from "./camera";
+import { EncoderControl, FRAME_RATE, type Size, type UplinkState } from "./encoder-control";
+import { describeError } from "./errors";
 import { CameraClock, type MediaClock } from "./media-clock";
 import { VIDEO_TRACK } from "./protocol";
 
@@ -24,36 +25,42 @@ function copyBytes(source: AllowSharedBufferSource): Uint8Array {
 export class VideoPipeline {
   /** The size of the latest picture. */
   size: Size | undefined;
+  /** Why the camera's pictures cannot be encoded, or empty. The next track is tried again. */
+  error = "";
   readonly control: EncoderControl;
   private encoder: VideoEncoder | undefined;
   private configuredBitrate = 0;
   private reading = new AbortController();
   private lastDecodeTime = -Infinity;
+  private readonly canvas = new OffscreenCanvas(0, 0);
+  /** True once an encoder has refused the camera's own pixel format. */
+  private redrawsPictures = false;
 
   constructor(
     maxBitrate: number,
     private readonly clock: MediaClock,
     private readonly getUplinkState: () => UplinkState,
     private readonly onFrame: FrameHandler,
-    private readonly onError: (error: unknown) => void,
   ) {
     this.control = new EncoderControl(maxBitrate);
   }
 
   setTrack(track: MediaStreamTrack | undefined): void {
     this.reading.abort();
+    [this.reading, this.redrawsPictures, this.error] = [new AbortController(), false, ""];
     if (!track) return;
-    this.reading = new AbortController();
     const [cameraClock, { signal }] = [new CameraClock(), this.reading];
     readPictures(track, signal, (picture) => {
       try {
         if (!signal.aborted) this.encodePicture(picture, cameraClock.toLocalTime(picture.timestamp / 1000, performance.now()));
       } catch (error) {
-        this.onError(error);
+        this.handleFailure(error);
       } finally {
         picture.close();
       }
-    }).catch(this.onError);
+    }).catch((error: unknown) => {
+      this.error = describeError(error);
+    });
   }
 
   /** Stops the capture and emits the remaining frames. */
@@ -64,41 +71,56 @@ export class VideoPipeline {
 
   close(): void {
     this.reading.abort();
-    if (this.encoder?.state === "configured") this.encoder.close();
+    this.closeEncoder();
   }
 
   private encodePicture(picture: VideoFrame, captureTime: number): void {
-    const size = fitSize({ width: picture.displayWidth, height: picture.displayHeight });
-    if (!this.encoder || this.encoder.state === "closed") [this.encoder, this.size] = [this.openEncoder(), undefined];
-    if (this.encoder.encodeQueueSize > MAX_ENCODE_QUEUE_SIZE) return;
-    const isRestart = size.width !== this.size?.width || size.height !== this.size.height;
-    const plan = this.control.planPicture(captureTime, this.getUplinkState(), isRestart);
-    if (plan === "skip") return;
-    if (isRestart || this.control.bitrate !== this.configuredBitrate) {
-      [this.size, this.configuredBitrate] = [size, this.control.bitrate];
-      this.encoder.configure(buildEncoderConfig(size, this.configuredBitrate));
-    }
+    if (this.encoder?.state === "configured" && this.encoder.encodeQueueSize > MAX_ENCODE_QUEUE_SIZE) return;
+    const cameraSize = { width: picture.displayWidth, height: picture.displayHeight };
+    const plan = this.control.planPicture(captureTime, cameraSize, this.getUplinkState());
+    if (!plan) return;
+    const { size, bitrate } = plan;
+    if (size.width !== this.size?.width || size.height !== this.size.height) this.closeEncoder();
+    const encoder = this.encoder?.state === "configured" ? this.encoder : this.openEncoder();
+    const isRestart = encoder !== this.encoder;
+    if (isRestart || bitrate !== this.configuredBitrate) encoder.configure(buildEncoderConfig(size, bitrate));
+    [this.encoder, this.size, this.configuredBitrate] = [encoder, size, bitrate];
     this.lastDecodeTime = Math.max(
       Math.round(1000 * this.clock.toMediaTime(captureTime)),
       this.lastDecodeTime + MIN_PICTURE_INTERVAL,
     );
-    const stamped = makeUpright(
-      new VideoFrame(picture, { timestamp: this.lastDecodeTime, duration: Math.round(1e6 / FRAME_RATE) }),
-    );
-    this.encoder.encode(stamped, { keyFrame: plan === "key" });
+    const init = { timestamp: this.lastDecodeTime, duration: Math.round(1e6 / FRAME_RATE) };
+    const stamped =
+      this.redrawsPictures || isTurned(picture) ? redrawPicture(picture, this.canvas, size, init) : new VideoFrame(picture, init);
+    encoder.encode(stamped, { keyFrame: plan.isKeyframe || isRestart });
     stamped.close();
   }
 
-  /** A browser reclaims the encoder of a page in the background. Only one that fails at once in a visible page is an error. */
+  private closeEncoder(): void {
+    if (this.encoder?.state === "configured") this.encoder.close();
+  }
+
+  /** The show continues with its audio, and the next picture gets a new encoder. */
+  private handleFailure(error: unknown): void {
+    this.closeEncoder();
+    if (this.redrawsPictures) this.error = describeError(error);
+    this.redrawsPictures = true;
+  }
+
   private openEncoder(): VideoEncoder {
-    let hasOutput = false;
+    let firstConfig: string | undefined;
     return new VideoEncoder({
       output: (chunk, metadata) => {
-        hasOutput = true;
         const [data, description] = [new Uint8Array(chunk.byteLength), metadata?.decoderConfig?.description];
+        const config = description && copyBytes(description);
+        firstConfig ??= config?.join();
+        // Each format gets a new encoder. Chromium's would list the earlier SPS first, by which the track is described.
+        if (config && config.join() !== firstConfig) return this.closeEncoder();
         // An encoder that is over its bitrate may emit an empty chunk for a skipped picture.
         if (data.length === 0) return;
         chunk.copyTo(data);
+        this.error = "";
+        this.control.addOutput(data.length);
         const times = { decodeTime: chunk.timestamp, captureTime: this.clock.toLocalTime(chunk.timestamp / 1000) };
         this.onFrame(
           { track: VIDEO_TRACK, keyframe: chunk.type === "key", ...times, data },
@@ -106,7 +128,8 @@ export class VideoPipeline {
         );
       },
       error: (error) => {
-        if (!hasOutput && !document.hidden) this.onError(error);
+        // A browser reclaims the idle encoder of a hidden page, which is no failure.
+        if (error.name !== "QuotaExceededError") this.handleFailure(error);
       },
     });
   }

@@ -16,14 +16,17 @@
     for (let index = 0; index < 4; index++) {
       graphics.drawImage(texture, 64 + 100 * index + 60 * Math.sin(now / (300 + 70 * index)), 64 + 100 * index + 50 * Math.cos(now / 400));
     }
+    // The barcode keeps its size in a picture that the encoder scales down.
+    const cellSize = (4 * Math.max(canvas.width, canvas.height)) / encodedSide;
     for (let bit = 0; bit < 32; bit++) {
       graphics.fillStyle = (now >>> (31 - bit)) & 1 ? "white" : "black";
-      graphics.fillRect((bit >> 4) * 16 + (bit & 3) * 4, ((bit >> 2) & 3) * 4, 4, 4);
+      graphics.fillRect(((bit >> 4) * 4 + (bit & 3)) * cellSize, ((bit >> 2) & 3) * cellSize, cellSize, cellSize);
     }
     const picture = new VideoFrame(canvas, { timestamp: Math.round(1000 * performance.now()), rotation: camera.rotation });
     camera.writer.write(picture).catch(() => picture.close());
   }
 
+  let encodedSide = 1280;
   const camera = { rotation: 0, writer: undefined };
   let pictureCount = 0;
   const startedAt = performance.now();
@@ -79,6 +82,11 @@
         output(chunk, metadata);
       };
       super({ output: recordOutput, error });
+    }
+
+    configure(config) {
+      encodedSide = Math.max(config.width, config.height);
+      super.configure(config);
     }
   };
 })();

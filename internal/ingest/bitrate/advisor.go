@@ -20,8 +20,10 @@ const (
 	// maxPromptLag is the longest time from a frame's header to its data that shows no queue.
 	maxPromptLag = 100 * time.Millisecond
 	// minQueueDuration is how long every frame must be late, and the shortest period of a
-	// rate measurement. A retransmission or a keyframe on a free uplink is over sooner.
-	minQueueDuration = 400 * time.Millisecond
+	// rate measurement. A retransmission, or a host's pause to empty the path, is over sooner.
+	minQueueDuration = 600 * time.Millisecond
+	// minRateRatio is the least measurement, relative to the recent rate, so that one stall does not cost most of the bitrate.
+	minRateRatio = 0.7
 	// stallTimeout is how long the data of no frame may arrive before that counts as a measurement.
 	stallTimeout = time.Second
 	// After a queue, the target is at most maxUtilization of the delivered rate. It is lower, down to
@@ -136,7 +138,7 @@ func (a *Advisor) Update(now time.Time) int {
 		a.decrease(lag, now)
 	}
 	ceiling := max(minCeiling, 2*a.recentRate)
-	if now.Sub(a.promptAt) < minQueueDuration && a.target < ceiling {
+	if now.Sub(a.promptAt) <= 2*maxPromptLag && a.target < ceiling {
 		growth := fastGrowth
 		if a.target >= maxUtilization*a.capacity && a.target < probeMargin*a.capacity {
 			growth = slowGrowth
@@ -169,8 +171,7 @@ func (a *Advisor) measureLag(now time.Time) (lag time.Duration) {
 
 // decrease ends a queuePeriod, in which the host always had data to send, so that its rate is the uplink's.
 func (a *Advisor) decrease(lag time.Duration, now time.Time) {
-	// One stall of a fast uplink must not cost more than half of the bitrate.
-	a.capacity = max(a.queuePeriod.getRate(now), min(a.target, a.recentRate)/2)
+	a.capacity = max(a.queuePeriod.getRate(now), minRateRatio*min(a.target, a.recentRate))
 	utilization := max(maxUtilization-lag.Seconds()/drainDuration.Seconds(), minUtilization)
 	a.target, a.queuePeriod = max(min(a.target, utilization*a.capacity), MinBitrate), period{start: now}
 }
