@@ -19,11 +19,23 @@ type chunkFeed struct {
 	periods [media.TrackCount]int64
 }
 
-// isStreaming reports whether the subscriber gets the chunks of track as they arrive. A link that
-// lacks capacity carries whole parts, whose headers cost less, and so gives up delay before it gives up video.
+// hasCapacityForChunks reports whether the link has had room for all live video for a while. One that has
+// not carries whole parts, whose headers cost less, and so gives up delay before it gives up video.
+func (sub *subscriber) hasCapacityForChunks() bool {
+	return sub.stream.now.Sub(sub.peer.verdict.Load().shedLiveVideoAt) > returnDelay
+}
+
+// isStreaming reports whether the subscriber gets the chunks of track as they arrive, and gives it a bit if so.
 func (sub *subscriber) isStreaming(track media.Track) bool {
-	return sub.mode == modeFull && (sub.streamed &^ (sub.suspended | sub.withdrawn | sub.chunks.interrupted)).Contains(track) &&
-		sub.stream.now.Sub(sub.peer.verdict.Load().shedLiveVideoAt) > returnDelay
+	s, feed := sub.stream, &sub.chunks
+	if sub.mode != modeFull || !(sub.streamed &^ (sub.suspended | sub.withdrawn | feed.interrupted)).Contains(track) || !sub.hasCapacityForChunks() {
+		return false
+	}
+	if feed.bit == 0 {
+		feed.bit = ^s.recipientBits & (s.recipientBits + 1)
+		s.recipientBits |= feed.bit
+	}
+	return feed.bit != 0
 }
 
 // forwardChunks sends the chunks of the open parts of track, at most once in each period of chunkLength.
@@ -31,12 +43,6 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 	s, feed := sub.stream, &sub.chunks
 	if !sub.isStreaming(track) {
 		return
-	}
-	if feed.bit == 0 {
-		if feed.bit = ^s.recipientBits & (s.recipientBits + 1); feed.bit == 0 {
-			return
-		}
-		s.recipientBits |= feed.bit
 	}
 	var period int64
 	if sub.chunkLength > 0 {
@@ -46,8 +52,7 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 		}
 	}
 	unsent := sub.appendUnsent(make([]*heldChunk, 0, 16), s.chunks[track].listOpen(s.epoch))
-	if s.hub.Tier != TierReplica {
-		// Like an index record, a chunk is no slower than its notice from here on.
+	if !sub.sendsChunksEarly() {
 		unsent = slices.DeleteFunc(unsent, func(held *heldChunk) bool { return !held.isReleased() })
 	}
 	if len(unsent) == 0 {
@@ -60,55 +65,80 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 
 func (sub *subscriber) appendUnsent(unsent, chunks []*heldChunk) []*heldChunk {
 	for _, held := range chunks {
-		if held.recipients.Load()&sub.chunks.bit == 0 {
+		if held.recipients&sub.chunks.bit == 0 {
 			unsent = append(unsent, held)
 		}
 	}
 	return unsent
 }
 
-// listMissingChunks returns the chunks that the subscriber still needs to rebuild the part of
-// track. It returns false if it has been sent none of them, or if this node lacks one.
-func (sub *subscriber) listMissingChunks(r *row, track media.Track) (missing []*heldChunk, canRebuild bool) {
+// listMissingChunks returns the chunks that the subscriber still needs to rebuild the part of track.
+// It returns false if this node lacks one, or if the whole part serves as well and repeats nothing.
+func (sub *subscriber) listMissingChunks(r *row, track media.Track) (missing []*heldChunk, shouldRebuild bool) {
 	part := r.slots[track].frames
-	if part == nil || sub.chunks.bit == 0 {
+	if part == nil {
 		return nil, false
 	}
+	// Notices release chunks sooner than their part.
+	awaitsNotices := !r.isSaved(track) && sub.isStreaming(part.Track)
 	chunks := sub.stream.chunks[part.Track].findPart(part)
 	missing = sub.appendUnsent(nil, chunks)
 	// A chunk that the previous part shares does not count, or each part would bring the start of the next one.
-	return missing, len(chunks) > 0 && len(missing) == 0 || slices.ContainsFunc(chunks, func(held *heldChunk) bool {
-		return held.FirstFrame >= part.FirstFrame && held.recipients.Load()&sub.chunks.bit != 0
-	})
+	return missing, chunks != nil && (awaitsNotices || len(missing) == 0 || slices.ContainsFunc(chunks, func(held *heldChunk) bool {
+		return held.FirstFrame >= part.FirstFrame && held.recipients&sub.chunks.bit != 0
+	}))
 }
 
-// sendChunks sends chunks of one track in one message, with the priority of the part at index. It returns false if the link refuses it.
+// chunkMessage is chunks of one track that travel together, with the priority of the part at index.
+type chunkMessage struct {
+	subscriber *subscriber
+	chunks     []*heldChunk
+	index      uint64
+	// isRetry is set for the second and last attempt.
+	isRetry bool
+}
+
+// sendChunks returns false if the link refuses chunks.
 func (sub *subscriber) sendChunks(chunks []*heldChunk, index uint64) bool {
-	s, p, bit, track := sub.stream, sub.peer, sub.chunks.bit, chunks[0].Track
-	message := transport.Message{Class: transport.Audio, Deadline: s.now.Add(audioLifetime)}
-	reportDrop := p.audioDrops.onDrop
+	return (&chunkMessage{subscriber: sub, chunks: slices.Clone(chunks), index: index}).send()
+}
+
+func (m *chunkMessage) send() bool {
+	sub, track := m.subscriber, m.chunks[0].Track
+	s, message, reportDrop := sub.stream, transport.Message{Class: transport.Audio, Deadline: sub.stream.now.Add(audioLifetime)}, sub.peer.audioDrops.onDrop
 	if track.IsVideo() {
-		message, reportDrop = newVideoMessage(sub.getPriority(track, index), s.now), sub.getVideoDropHandler(track, index)
+		message, reportDrop = newVideoMessage(sub.getPriority(track, m.index), s.now), sub.getVideoDropHandler(track, m.index)
 	}
-	sent := slices.Clone(chunks)
-	markUnsent := func() {
-		for _, held := range sent {
-			held.recipients.And(^bit)
+	message.Header, message.Payload = encodeChunks(m.chunks, s.now)
+	message.OnDrop = func() {
+		if reportDrop(); !m.isRetry {
+			s.hub.changes.push(m)
 		}
 	}
-	message.OnDrop = func() {
-		reportDrop()
-		markUnsent()
-	}
-	for _, held := range sent {
-		held.recipients.Or(bit)
-	}
-	message.Header, message.Payload = encodeChunks(sent, s.now)
-	if !p.offerItems(message, itemChunk) {
-		markUnsent()
+	if !sub.peer.offerItems(message, itemChunk) {
 		return false
 	}
+	for _, held := range m.chunks {
+		held.recipients |= sub.chunks.bit
+	}
 	return true
+}
+
+// apply sends a message again that the link has dropped, as it does with a lost connection. The subscriber
+// would otherwise wait for the part and then fetch it. Nothing is repeated that was late or lacked capacity.
+func (m *chunkMessage) apply() {
+	sub, s := m.subscriber, m.subscriber.stream
+	s.lock(s.hub.Network.Now())
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.subscribers, sub) {
+		return
+	}
+	for _, held := range m.chunks {
+		held.recipients &^= sub.chunks.bit
+	}
+	if s.now.Sub(m.chunks[0].receivedAt) < stallTimeout && sub.isStreaming(m.chunks[0].Track) {
+		(&chunkMessage{subscriber: sub, chunks: m.chunks, index: m.index, isRetry: true}).send()
+	}
 }
 
 // forgetChunks frees the subscriber's bit when it leaves.
@@ -117,7 +147,7 @@ func (sub *subscriber) forgetChunks() {
 	s.recipientBits &^= sub.chunks.bit
 	for track := range s.chunks {
 		for _, held := range s.chunks[track].chunks {
-			held.recipients.And(^sub.chunks.bit)
+			held.recipients &^= sub.chunks.bit
 		}
 	}
 }

@@ -3,7 +3,6 @@ package distribution
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -18,9 +17,8 @@ type heldChunk struct {
 	receivedAt time.Time
 	// isSaved is set once a notice covers the frames.
 	isSaved bool
-	// recipients has the chunkFeed.bit of each subscriber that was sent the chunk. The
-	// transport's goroutines clear a bit if the link drops the message.
-	recipients atomic.Uint64
+	// recipients has the chunkFeed.bit of each subscriber that was sent the chunk.
+	recipients uint64
 }
 
 // isReleased reports whether the channel's release policy lets viewers have the chunk.
@@ -48,7 +46,7 @@ func (p *partFrames) overlaps(chunk *media.Chunk) bool {
 type chunkLog struct {
 	// chunks is ordered by compareChunks.
 	chunks []*heldChunk
-	// newestPart is that of the highest index that the node holds, newestIndex. It may be nil.
+	// newestPart is that of the highest index that the node has forwarded, newestIndex. It may be nil.
 	newestPart  *partFrames
 	newestIndex uint64
 }

@@ -14,7 +14,7 @@ func (s *stream) putChunk(chunk *media.Chunk, isSaved bool) {
 	if !isNew {
 		s.meter.measureDuplicate(len(chunk.Payload))
 	}
-	held.isSaved, s.epoch = held.isSaved || isSaved, max(s.epoch, chunk.Epoch)
+	held.isSaved, s.epoch = held.isSaved || isSaved || !chunk.IsImmediate && s.hasEarlyNotice(chunk), max(s.epoch, chunk.Epoch)
 }
 
 // publishChunks forwards and delivers what the new chunks of track allow, and rebuilds the parts that have waited for them.

@@ -38,7 +38,7 @@ func sleepUntilPhase(phase time.Duration) {
 }
 
 func TestChunksReachEveryNodeAtTheDelayOfItsLinks(t *testing.T) {
-	simulateForm(t, 3, true, func(s *simulation) {
+	simulateChunks(t, 3, func(s *simulation) {
 		h := s.startHost(testChannel)
 		transits := map[string]time.Duration{"a-edge-0": backhaulDelay + siteDelay}
 		for number := range 3 {
@@ -63,12 +63,12 @@ func TestStreamedMediaCrossesEachLinkOnce(t *testing.T) {
 	const partCount = 25
 	for _, assignment := range []plan.Assignment{{Cut: plan.CutAllEdge}, {Cut: plan.DefaultCut, ChunkMilliseconds: 100}, {Cut: plan.CutAllRegional}} {
 		t.Run(fmt.Sprint(assignment), func(t *testing.T) {
-			simulateForm(t, 2, true, func(s *simulation) {
+			simulateChunks(t, 2, func(s *simulation) {
 				s.startHost(testChannel)
 				s.setAssignment(assignment, false)
 				owner, other := s.findOwner("d")
 				s.startViewer(other, testChannel, topDemand)
-				time.Sleep(3 * time.Second)
+				time.Sleep(3*time.Second + chunkInterval/8)
 				relay := s.getPrimary(TierEdge, owner)
 				links := [][2]string{{s.getPrimary(TierRelay, relay), relay}, {relay, owner}, {owner, other}}
 				countBytes := func() (counts [][2]int) {
@@ -97,7 +97,7 @@ func TestStreamedMediaCrossesEachLinkOnce(t *testing.T) {
 func TestFeedThatStartsInsideAPartStreamsThatPart(t *testing.T) {
 	for phase := 10 * time.Millisecond; phase < partDuration; phase += chunkInterval {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
-			simulateForm(t, 1, true, func(s *simulation) {
+			simulateChunks(t, 1, func(s *simulation) {
 				h := s.startHost(testChannel)
 				time.Sleep(3*time.Second + phase)
 				open := h.newest.Load() + 1
@@ -113,7 +113,7 @@ func TestFeedThatStartsInsideAPartStreamsThatPart(t *testing.T) {
 }
 
 func TestOnlyTracksWithViewersOfChunksAreStreamed(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		s.startHost(testChannel)
 		getDemand := func() media.TrackSet { return s.hubs[TierReplica]["a-0"].GetChunkDemand(testChannel) }
 		v := s.startViewer("a-edge-0", testChannel, Demand{})
@@ -137,7 +137,7 @@ func TestOnlyTracksWithViewersOfChunksAreStreamed(t *testing.T) {
 }
 
 func TestChunkLengthTradesDelayForMessages(t *testing.T) {
-	simulateForm(t, 2, true, func(s *simulation) {
+	simulateChunks(t, 2, func(s *simulation) {
 		h := s.startHost(testChannel)
 		_, other := s.findOwner("b")
 		v := s.startViewer(other, testChannel, topDemand)
@@ -165,33 +165,34 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 	})
 }
 
-// dropNextChunk makes the link drop the next message with a chunk of track, and report that after reportDelay.
-func (s *simulation) dropNextChunk(from, to string, track media.Track, reportDelay time.Duration) {
+// dropNextChunk makes the link drop the next chunk of track attemptCount times.
+func (s *simulation) dropNextChunk(from, to string, track media.Track, attemptCount int) {
+	var dropped *media.Chunk
 	s.updateLink(from, to, func(link *simulatedLink) {
 		link.intercept = func(message transport.Message, last item) bool {
-			if last.itemType != itemChunk || last.track != track {
+			if last.itemType != itemChunk || last.track != track || attemptCount == 0 || dropped != nil && dropped.FirstFrame != last.chunk.FirstFrame {
 				return false
 			}
-			link.intercept = nil
-			time.AfterFunc(reportDelay, message.OnDrop)
+			dropped, attemptCount = last.chunk, attemptCount-1
+			time.AfterFunc(backhaulDelay, message.OnDrop)
 			return true
 		}
 	})
 }
 
 func TestDroppedChunkIsSentAgainWithoutAFetch(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("b-edge-0", testChannel, topDemand)
 		time.Sleep(time.Second)
 		for number := range 2 * chunksPerPart {
 			sleepUntilPhase(time.Duration(number/2) * chunkInterval)
-			s.dropNextChunk("b-0", "b-edge-0", []media.Track{media.TrackAudio, topTrack}[number%2], 0)
+			s.dropNextChunk("b-0", "b-edge-0", []media.Track{media.TrackAudio, topTrack}[number%2], 1)
 			time.Sleep(partDuration)
 		}
 		time.Sleep(time.Second)
 		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
-		v.requireStreamed(topTrack, 3, h.newest.Load()-1, chunkDelay+siteDelay+chunkInterval)
+		v.requireStreamed(topTrack, 3, h.newest.Load()-1, chunkDelay+siteDelay+backhaulDelay)
 		s.requireNoRepair()
 	})
 }
@@ -199,13 +200,13 @@ func TestDroppedChunkIsSentAgainWithoutAFetch(t *testing.T) {
 func TestStreamingResumesAfterThePartOfALostChunk(t *testing.T) {
 	for _, track := range []media.Track{media.TrackAudio, topTrack} {
 		t.Run(track.String(), func(t *testing.T) {
-			simulateForm(t, 2, true, func(s *simulation) {
+			simulateChunks(t, 2, func(s *simulation) {
 				h := s.startHost(testChannel)
 				owner, other := s.findOwner("b")
 				v := s.startViewer(other, testChannel, topDemand)
 				time.Sleep(2*time.Second + chunkDelay)
 				lost := h.newest.Load() + 1
-				s.dropNextChunk("b-0", owner, track, partDuration+chunkInterval)
+				s.dropNextChunk("b-0", owner, track, 2)
 				time.Sleep(3 * time.Second)
 				missingCount, _ := v.measureChunks(track, lost, lost)
 				require.Positive(s.t, missingCount)
@@ -217,12 +218,14 @@ func TestStreamingResumesAfterThePartOfALostChunk(t *testing.T) {
 }
 
 func TestPartThatTheReplicaDidNotGetInChunksTravelsWhole(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		const irregular = 10
 		h := s.startHost(testChannel)
 		// The origin stops streaming inside the part.
 		h.editChunk.Store(new(func(chunk *media.Chunk) {
-			chunk.IsImmediate = chunk.Index != irregular || chunk.Start()%partDuration < 2*chunkInterval
+			if chunk.Index == irregular && chunk.Start()%partDuration >= 2*chunkInterval {
+				chunk.FrameCount = 0
+			}
 		}))
 		v := s.startViewer("d-edge-0", testChannel, topDemand)
 		time.Sleep(4 * time.Second)
@@ -234,7 +237,7 @@ func TestPartThatTheReplicaDidNotGetInChunksTravelsWhole(t *testing.T) {
 }
 
 func TestPartWhoseChunksHaveOtherBytesIsFetchedAtOnce(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("b-edge-0", testChannel, topDemand)
 		v.ignoresChunks.Store(true)
@@ -253,7 +256,7 @@ func TestPartWhoseChunksHaveOtherBytesIsFetchedAtOnce(t *testing.T) {
 }
 
 func TestChunksOfADeposedOriginAreNotReleased(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		h.origin.Store(1)
 		v := s.startViewer("a-edge-0", testChannel, topDemand)
@@ -276,7 +279,7 @@ func TestChunksOfADeposedOriginAreNotReleased(t *testing.T) {
 }
 
 func TestChunksStopSoonAfterTheLastSavedEntry(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateForm(t, 1, formImmediate, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("a-edge-0", testChannel, topDemand)
 		time.Sleep(3*time.Second + time.Millisecond)
@@ -296,8 +299,42 @@ func TestChunksStopSoonAfterTheLastSavedEntry(t *testing.T) {
 	})
 }
 
+func TestUnsavedChunksAreNotReleased(t *testing.T) {
+	simulateForm(t, 2, formSaved, func(s *simulation) {
+		h := s.startHost(testChannel)
+		h.sendsNoChunkNotices.Store(true)
+		var viewers []*viewer
+		for _, node := range []string{"a-edge-0", "b-edge-0", "b-edge-1", "d-edge-0", "d-edge-1"} {
+			viewers = append(viewers, s.startViewer(node, testChannel, topDemand))
+		}
+		time.Sleep(3 * time.Second)
+		for _, v := range viewers {
+			v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
+			v.mutex.Lock()
+			require.Empty(t, v.frameAges)
+			v.mutex.Unlock()
+		}
+		s.requireNoRepair()
+	})
+}
+
+func TestRemoteRelayReleasesChunksAtTheEarliestNotice(t *testing.T) {
+	simulateForm(t, 1, formSaved, func(s *simulation) {
+		// The origin learns of a save after 80 ms, and its own notice would reach region d after 120 ms.
+		for _, relay := range []string{"d-0", "d-1"} {
+			s.updateLink("c-0", relay, func(link *simulatedLink) { link.delay = regionDelay / 4 })
+		}
+		h := s.startHost(testChannel)
+		v := s.startViewer("d-edge-0", testChannel, topDemand)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "a-0", s.getPrimary(TierRelay, s.getPrimary(TierEdge, "d-edge-0")))
+		v.savedTransit = regionDelay + time.Millisecond + regionDelay/4 + backhaulDelay
+		v.requireStreamed(topTrack, 5, h.newest.Load()-1, chunkDelay)
+	})
+}
+
 func TestChunksWaitForTheirAccessVersion(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("b-edge-0", testChannel, topDemand)
 		time.Sleep(2*time.Second + time.Millisecond)
@@ -318,7 +355,7 @@ func TestChunksWaitForTheirAccessVersion(t *testing.T) {
 }
 
 func TestLinkThatShedsLiveVideoCarriesWholeParts(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("a-edge-0", testChannel, Demand{Tracks: newTrackSet(topTrack, lowTrack)})
 		time.Sleep(2 * time.Second)
@@ -342,7 +379,7 @@ func TestLinkThatShedsLiveVideoCarriesWholeParts(t *testing.T) {
 }
 
 func TestHandoverKeepsEveryChunk(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("d-edge-0", testChannel, topDemand)
 		time.Sleep(3 * time.Second)
@@ -355,11 +392,11 @@ func TestHandoverKeepsEveryChunk(t *testing.T) {
 }
 
 func TestPartInPiecesFromAnEarlierReleaseIsAssembled(t *testing.T) {
-	simulateForm(t, 1, true, func(s *simulation) {
+	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		edge := s.hubs[TierEdge]["b-edge-0"]
 		// The relay ignores the demand for chunks, and sends each video part in three pieces, in varying order.
-		h.editChunk.Store(new(func(chunk *media.Chunk) { chunk.IsImmediate = false }))
+		h.editChunk.Store(new(func(chunk *media.Chunk) { chunk.FrameCount = 0 }))
 		s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) {
 			link.intercept = func(_ transport.Message, last item) bool {
 				if last.itemType != itemPart || !last.track.IsVideo() {

@@ -64,7 +64,7 @@ func runChurn(s *simulation, random *rand.Rand) {
 			if first != 0 && v.changedAt+5 < newest {
 				require.Empty(s.t, v.listMissing(media.Track(track), first, newest-3), "%s on %s at %d", media.Track(track), nodes[position], newest)
 				require.Equal(s.t, allTracks, v.Available())
-				require.Zero(s.t, v.gapCount)
+				require.Zero(s.t, v.getSummary().gapCount)
 			}
 		}
 		switch choice := random.IntN(6); {

@@ -39,10 +39,10 @@ func TestEveryCutDeliversIdenticalBytesWithoutExtraDelay(t *testing.T) {
 
 			v.requireComplete(topTrack, first, h.newest.Load()-1, steadyPause)
 			require.LessOrEqual(t, v.getMaxAge(topTrack, first+3), directDelay+time.Millisecond)
-			require.Contains(t, v.playlists, h.newest.Load()-1)
+			require.Contains(t, v.getSummary().playlists, h.newest.Load()-1)
 			relay := s.getPrimary(TierEdge, "d-edge-0")
 			counts := s.getLinkSnapshot(relay, "d-edge-0").itemCounts
-			require.Equal(t, s.isStreamed, counts[itemChunk] > 0, "chunks on the backhaul")
+			require.Equal(t, s.form != formParts, counts[itemChunk] > 0, "chunks on the backhaul")
 			v.requireStreamed(topTrack, first+3, h.newest.Load()-1, chunkDelay)
 			require.Equal(t, cut == plan.CutAllRegional, counts[itemPlaylist] > 0, "playlists on the backhaul")
 			report := s.getReport(TierEdge, "d-edge-0").Channels[testChannel]
@@ -84,9 +84,7 @@ func TestColdJoinTakesOneRoundTripPerHopAndSendsEachPartOnce(t *testing.T) {
 		time.Sleep(2*(backhaulDelay+regionDelay) + time.Millisecond)
 		v.requireComplete(topTrack, keyframe, newest, 0)
 		require.Len(t, v.listMissing(topTrack, keyframe-partsPerSegment, keyframe-1), partsPerSegment)
-		v.mutex.Lock()
-		require.GreaterOrEqual(t, newest-v.entries[0].Index, uint64(27), "the live window")
-		v.mutex.Unlock()
+		require.GreaterOrEqual(t, newest-v.getSummary().first.Index, uint64(27), "the live window")
 
 		time.Sleep(3*time.Second + partDuration*3/4)
 		partCount := int(h.newest.Load()-keyframe) + 1
@@ -191,7 +189,7 @@ func TestSlowVideoIsNotSentTwice(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-8, steadyPause)
 		// A part in chunks is as late as the latest of them, and so is rarely overtaken.
-		require.True(t, s.isStreamed || testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches) > 0)
+		require.True(t, s.form != formParts || testutil.ToFloat64(s.hubs[TierEdge]["a-edge-0"].metrics.fetches) > 0)
 		require.LessOrEqual(t, s.getLinkSnapshot("a-0", "a-edge-0").videoBytes, int(h.newest.Load()+2)*(partSizes[topTrack]+10))
 	})
 }
@@ -204,8 +202,8 @@ func TestNewGenerationContinuesAtOnce(t *testing.T) {
 		h.generation.Store(1)
 		time.Sleep(3 * time.Second)
 		require.Empty(t, v.listMissing(topTrack, media.FirstIndex(1), h.newest.Load()-1))
-		require.Equal(t, 1, v.gapCount)
-		require.LessOrEqual(t, v.maxPause, steadyPause)
+		require.Equal(t, 1, v.getSummary().gapCount)
+		require.LessOrEqual(t, v.getSummary().maxPause, steadyPause)
 	})
 }
 

@@ -49,8 +49,8 @@ func (sub *subscriber) forwardSlot(r *row, track media.Track, isUnsent bool) {
 // sent in chunks. It returns false if the link refuses a video part.
 func (sub *subscriber) sendPart(r *row, track media.Track, flags itemFlags) bool {
 	sub.chunks.interrupted = sub.chunks.interrupted.Without(getFrameTrack(track))
-	missing, canRebuild := sub.listMissingChunks(r, track)
-	if !canRebuild {
+	missing, shouldRebuild := sub.listMissingChunks(r, track)
+	if !shouldRebuild {
 		return sub.sendSlot(itemPart, r, track, flags)
 	}
 	return (len(missing) == 0 || sub.sendChunks(missing, r.index)) && sub.sendSlot(itemRebuild, r, track, flags)
@@ -86,14 +86,18 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		outgoing.payload, _ = s.encodePart(r, track, stage.FormSaved)
 	}
 	if track == media.TrackIndex || itemType == itemNotice {
-		class := transport.RedundantAudio
-		if sub.mode == modeFull {
-			class = transport.Audio
-		}
-		sub.peer.queueItem(&outgoing, class, s.now)
+		sub.peer.queueItem(&outgoing, sub.getNoticeClass(), s.now)
 		return true
 	}
 	return sub.peer.offerVideo(&outgoing, sub.getPriority(track, r.index), sub.getVideoDropHandler(track, r.index), s.now)
+}
+
+// getNoticeClass returns the class of index records and notices.
+func (sub *subscriber) getNoticeClass() transport.Class {
+	if sub.mode == modeFull {
+		return transport.Audio
+	}
+	return transport.RedundantAudio
 }
 
 // getVideoDropHandler returns the OnDrop of a message with frames of the part of track at index.

@@ -93,6 +93,9 @@ func NewOptions(env *service.Environment, tier Tier) Options {
 	}
 }
 
+// change is work for a stream: a changed Subscription, or a chunkMessage that the link has dropped.
+type change interface{ apply() }
+
 // Hub is one tier of the distribution tree on one node.
 type Hub struct {
 	Options
@@ -119,8 +122,9 @@ type Hub struct {
 	// shouldWakeAll makes the next tick maintain every stream.
 	shouldWakeAll atomic.Bool
 
-	changedSubscriptions workQueue[*Subscription]
-	unflushedPeers       workQueue[*peer]
+	// changes come from callers that may hold a lock, and so cannot lock a stream.
+	changes        workQueue[change]
+	unflushedPeers workQueue[*peer]
 
 	// Only Tick uses these: what the streams last saw of the directory and the plan, and where a tick starts.
 	members   *cluster.Members
@@ -143,7 +147,7 @@ func NewHub(options Options) (*Hub, error) {
 		streams:         map[string]*stream{},
 	}
 	hub.peers.hub, hub.standbys.hub = hub, hub
-	hub.changedSubscriptions.signal, hub.unflushedPeers.signal = make(chan struct{}, 1), make(chan struct{}, 1)
+	hub.changes.signal, hub.unflushedPeers.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	var err error
 	if hub.metrics, err = newMetrics(options.Metrics, options.Tier); err != nil {
 		return nil, err
@@ -158,17 +162,17 @@ func NewHub(options Options) (*Hub, error) {
 // Run calls Tick every TickInterval, and does the work of Flush as it arises, until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	group.Go(func() { h.changedSubscriptions.run(ctx, 0, (*Subscription).apply) })
+	group.Go(func() { h.changes.run(ctx, 0, change.apply) })
 	group.Go(func() { h.unflushedPeers.run(ctx, flushInterval, (*peer).flush) })
 	periodic.Run(ctx, TickInterval, h.Tick)
 	group.Wait()
 	return nil
 }
 
-// Flush applies the changes of Subscriptions and sends the queued messages. It
+// Flush applies the queued changes and sends the queued messages. It
 // returns at once if there are none. A simulation calls it in place of Run.
 func (h *Hub) Flush() {
-	h.changedSubscriptions.process((*Subscription).apply)
+	h.changes.process(change.apply)
 	h.unflushedPeers.process((*peer).flush)
 }
 
@@ -333,9 +337,6 @@ func (h *Hub) reportInvalid(origin string, err error) {
 
 // OnChunk implements replica.Observer for TierReplica.
 func (h *Hub) OnChunk(chunk *media.Chunk) {
-	if !chunk.IsImmediate {
-		return
-	}
 	s := h.ensureStream(chunk.Channel, h.Network.Now())
 	defer s.mutex.Unlock()
 	s.putChunk(chunk, false)
@@ -343,7 +344,12 @@ func (h *Hub) OnChunk(chunk *media.Chunk) {
 }
 
 // OnChunksSaved implements replica.Observer for TierReplica.
-func (h *Hub) OnChunksSaved(*media.ChunkNotice) {}
+func (h *Hub) OnChunksSaved(notice *media.ChunkNotice) {
+	if s := h.lockStream([]byte(notice.Channel), h.Network.Now()); s != nil {
+		defer s.mutex.Unlock()
+		s.putChunkNotice(notice)
+	}
+}
 
 // GetChunkDemand implements replica.Observer for TierReplica. It returns the tracks that a subscriber
 // takes in chunks, or did within returnDelay, so that a change of route does not interrupt them at the origin.

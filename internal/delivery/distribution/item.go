@@ -38,6 +38,8 @@ const (
 	itemChunk
 	// itemRebuild carries a part without its last offset bytes, which the receiver has been sent in chunks.
 	itemRebuild
+	// itemChunkNotice carries a media.ChunkNotice.
+	itemChunkNotice
 
 	itemTypeCount
 )
@@ -77,9 +79,10 @@ type item struct {
 	// hash is that of the saved form, whichever form the payload is in.
 	hash, epoch, offset uint64
 	payload             []byte
-	// chunk is set for itemChunk, which has no other fields but flags and payload, and frames for itemRebuild.
-	chunk  *media.Chunk
-	frames *partFrames
+	// An itemChunk and an itemChunkNotice transmit only their field here, flags and payload. frames is set for itemRebuild.
+	chunk       *media.Chunk
+	chunkNotice *media.ChunkNotice
+	frames      *partFrames
 
 	// The following fields are set on media.TrackIndex, except that a playlist
 	// has its FirstIndex in oldest.
@@ -126,8 +129,12 @@ func (i *item) appendTo(header []byte) []byte {
 func (i *item) appendWithoutPayload(header []byte) []byte { return append(i.appendFields(header), 0) }
 
 func (i *item) appendFields(header []byte) []byte {
-	if header = append(header, byte(i.itemType), byte(i.flags)); i.itemType == itemChunk {
+	switch header = append(header, byte(i.itemType), byte(i.flags)); i.itemType {
+	case itemChunk:
 		return i.chunk.AppendHeader(header)
+	case itemChunkNotice:
+		return i.chunkNotice.AppendTo(header)
+	default:
 	}
 	header = wire.AppendBytes(append(header, byte(i.cut), byte(i.track)), i.channel)
 	header = binary.BigEndian.AppendUint64(binary.AppendUvarint(header, i.index), i.hash)
@@ -175,10 +182,16 @@ func decodeItems(header, payload []byte, now time.Time, onItem func(*item)) erro
 
 func readItem(reader *wire.Reader) item {
 	decoded := item{itemType: itemType(readBelow(reader, "item type", uint8(itemTypeCount))), flags: itemFlags(reader.ReadUint8())}
-	if decoded.itemType == itemChunk {
+	switch decoded.itemType {
+	case itemChunk:
 		decoded.chunk, decoded.payload = media.ReadChunkHeader(reader), reader.ReadBytes()
 		decoded.channel, decoded.track = []byte(decoded.chunk.Channel), decoded.chunk.Track
 		return decoded
+	case itemChunkNotice:
+		decoded.chunkNotice, decoded.payload = new(media.ReadChunkNotice(reader)), reader.ReadBytes()
+		decoded.channel = []byte(decoded.chunkNotice.Channel)
+		return decoded
+	default:
 	}
 	decoded.cut, decoded.track, decoded.channel = readCut(reader), media.ReadTrack(reader), reader.ReadBytes()
 	decoded.index, decoded.hash, decoded.epoch, decoded.offset = reader.ReadUvarint(), reader.ReadUint64(), reader.ReadUvarint(), reader.ReadUvarint()

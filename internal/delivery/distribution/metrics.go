@@ -11,7 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect", "status", "chunk", "rebuild"}
+var itemTypeNames = [itemTypeCount]string{"part", "prefix", "notice", "playlist", "redirect", "status", "chunk", "rebuild", "chunk_notice"}
 
 type metrics struct {
 	streams                  prometheus.Gauge

@@ -244,7 +244,9 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 			if link.itemCounts[sent.itemType]++; sent.isPart() || sent.itemType == itemChunk {
 				link.payloadBytes[sent.track] += len(sent.payload)
 			}
-			last = *sent
+			if last = *sent; message.Class == transport.Video {
+				link.videoBytes += len(sent.payload)
+			}
 		})
 		if link.intercept != nil && link.intercept(message, last) {
 			return true
@@ -260,7 +262,6 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 	switch message.Class {
 	case transport.Video:
 		arrival = arrival.Add(time.Duration(e.random.Int64N(int64(e.videoJitter) + 1)))
-		link.videoBytes += len(message.Payload)
 		go deliver()
 	case transport.Audio:
 		arrival = arrival.Add(link.audioDelay)

@@ -128,7 +128,9 @@ func (p *peer) offerVideo(outgoing *item, priority videoPriority, onDrop func(),
 // offerItems passes a message with items of itemType to the link at once, and reports whether the link has accepted it.
 func (p *peer) offerItems(message transport.Message, itemType itemType) bool {
 	if message.Kind = p.hub.Tier.getDownstreamKinds().item; !p.hub.Network.Offer(p.name, message) {
-		p.videoDrops.onDrop()
+		if message.Class == transport.Video {
+			p.videoDrops.onDrop()
+		}
 		return false
 	}
 	p.hub.metrics.sentBytes[itemType].Add(float64(len(message.Header) + len(message.Payload)))

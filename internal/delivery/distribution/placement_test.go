@@ -29,7 +29,7 @@ func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
 		}
 		v.requireComplete(topTrack, media.FirstIndex(0), h.newest.Load()-1, steadyPause)
 		require.LessOrEqual(t, v.getMaxAge(topTrack, first), directDelay+time.Millisecond)
-		require.Len(t, v.playlists, len(v.entries))
+		require.Len(t, v.getSummary().playlists, v.getSummary().entryCount)
 		metrics := s.hubs[TierEdge]["d-edge-0"].metrics
 		require.Zero(t, testutil.ToFloat64(metrics.duplicateBytes))
 		require.Zero(t, testutil.ToFloat64(metrics.fetches))

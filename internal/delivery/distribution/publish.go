@@ -19,10 +19,14 @@ func (s *stream) isForwarded(r *row, track media.Track) bool {
 
 // publishSlot forwards a slot that has a new part, has become saved, or both.
 func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
-	if s.isForwarded(r, track) {
-		for _, sub := range s.subscribers {
-			sub.forwardSlot(r, track, isNewPart || !s.sendsEarly(track))
-		}
+	if !s.isForwarded(r, track) {
+		return
+	}
+	if part := r.slots[track].frames; part != nil {
+		s.chunks[part.Track].observePart(r.index, part)
+	}
+	for _, sub := range s.subscribers {
+		sub.forwardSlot(r, track, isNewPart || !s.sendsEarly(track))
 	}
 }
 

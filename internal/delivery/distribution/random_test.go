@@ -22,7 +22,9 @@ var seedCount = flag.Uint64("seeds", 1, "number of schedules that TestRandomFaul
 // everything again once the faults have ended.
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
-		simulateCase(t, fmt.Sprint("seed ", seed), 3, func(s *simulation) { runRandomFaults(s, rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulateForms(t, 3, []form{formParts, formImmediate, formSaved}, func(s *simulation) { runRandomFaults(s, rand.New(rand.NewPCG(seed, 0))) })
+		})
 	}
 }
 
@@ -85,7 +87,10 @@ func runRandomFaults(s *simulation, random *rand.Rand) {
 		for track := range allTracks.All() {
 			require.Empty(s.t, v.listMissing(track, first, h.newest.Load()-1), "viewer %d, %s", position, track)
 			require.LessOrEqual(s.t, v.getMaxAge(track, first), directDelay+2*regionDelay, "viewer %d, %s", position, track)
-			v.requireStreamed(track, first, h.newest.Load()-1, chunkDelay+2*regionDelay)
+			if s.form != formParts {
+				// After a return to a shorter route, a part can be sooner than its last chunks would have been.
+				require.LessOrEqual(s.t, v.getMaxFrameAge(track, first, h.newest.Load()-1), chunkInterval+directDelay+2*regionDelay, "viewer %d, %s", position, track)
+			}
 		}
 	}
 	for name, hub := range s.hubs[TierEdge] {

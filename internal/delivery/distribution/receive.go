@@ -18,6 +18,9 @@ func (s *stream) receiveItem(from *peer, received *item) {
 			s.publishChunks(received.track)
 		}
 		return
+	case received.itemType == itemChunkNotice:
+		s.putChunkNotice(received.chunkNotice)
+		return
 	case received.itemType == itemRedirect:
 		s.route.setParent(string(received.payload))
 		return
@@ -111,9 +114,7 @@ func (s *stream) putPart(r *row, received *item) {
 		current.part, current.hash, current.epoch = part, received.hash, received.epoch
 		current.size, current.isBackfill = len(received.payload), received.has(flagBackfill)
 		current.incomplete, current.hasMismatch, current.prefix, s.epoch = nil, false, nil, max(s.epoch, received.epoch)
-		if current.frames = s.findFrames(r, received); current.frames != nil {
-			s.chunks[current.frames.Track].observePart(r.index, current.frames)
-		}
+		current.frames = s.findFrames(r, received)
 		s.window.addHeldBytes(r, current.size)
 		s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
 	} else {

@@ -55,8 +55,8 @@ type interest struct {
 	// media.TrackIndex at a segment start that the sender chooses.
 	joining   media.TrackSet
 	playlists media.TrackSet
-	// streamed are the tracks that travel in chunks: media.TrackAudio and any of demanded. The
-	// sender collects the chunks of each chunkLength, a whole number of milliseconds below 256.
+	// streamed are the tracks that travel in chunks: media.TrackAudio and any of demanded. In modeNotices, only
+	// their notices do. The sender collects the chunks of each chunkLength, a whole number of milliseconds below 256.
 	streamed    media.TrackSet
 	chunkLength time.Duration
 }

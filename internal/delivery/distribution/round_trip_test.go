@@ -42,6 +42,10 @@ func drawItem(t *rapid.T) item {
 			Timescale: media.VideoTimescale, CaptureTime: time.UnixMicro(int64(drawValue[uint32](t))), Payload: drawn.payload,
 		}
 		return item{itemType: itemChunk, flags: drawn.flags, channel: drawn.channel, track: drawn.track, chunk: drawn.chunk, payload: drawn.payload}
+	case itemChunkNotice:
+		drawn.chunkNotice = &media.ChunkNotice{Channel: string(drawn.channel), Epoch: drawn.epoch, Session: drawValue[uint64](t)}
+		drawn.chunkNotice.Frames[drawn.track] = drawValue[media.FrameRange](t)
+		return item{itemType: itemChunkNotice, flags: drawn.flags, channel: drawn.channel, chunkNotice: drawn.chunkNotice, payload: drawn.payload}
 	case itemRebuild:
 		drawCount := rapid.IntRange(0, math.MaxInt32)
 		drawn.frames = &partFrames{epoch: drawn.epoch, session: drawValue[uint64](t), size: drawCount.Draw(t, "size"), hash: drawValue[uint64](t), TrackEntry: media.TrackEntry{

@@ -76,7 +76,7 @@ func TestFlappingSiteNodesAreLeftForTheRelay(t *testing.T) {
 				require.Equal(t, "b-0", s.getPrimary(TierEdge, last), "round %d", round)
 			}
 		}
-		require.Zero(t, v.gapCount)
+		require.Zero(t, v.getSummary().gapCount)
 	})
 }
 
@@ -226,7 +226,7 @@ func TestOutageResumesAtTheLiveEdge(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			require.Empty(t, v.listMissing(topTrack, newest-2, newest))
 			require.Len(t, v.listMissing(topTrack, newest-15, newest-11), 5, "video of the outage is not sent")
-			require.Equal(t, outage > 6*time.Second, v.gapCount > 0)
+			require.Equal(t, outage > 6*time.Second, v.getSummary().gapCount > 0)
 		})
 	}
 }

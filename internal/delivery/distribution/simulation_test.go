@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -53,6 +55,16 @@ func newTrackSet(tracks ...media.Track) (set media.TrackSet) {
 	return set
 }
 
+// form is how the viewers of a simulation get their frames.
+type form string
+
+const (
+	formParts form = "parts"
+	// formImmediate and formSaved are chunks under each release policy.
+	formImmediate form = "immediate"
+	formSaved     form = "saved"
+)
+
 // simulation is a cluster of four regions, each with two regional nodes and one edge site.
 type simulation struct {
 	*simulatedNetwork
@@ -60,20 +72,29 @@ type simulation struct {
 	directory *cluster.Directory
 	plan      atomic.Pointer[plan.Plan]
 	hubs      map[Tier]map[string]*Hub
-	// isStreamed makes every viewer take its tracks in chunks.
-	isStreamed bool
+	form      form
 }
 
 // simulate runs test in virtual time, with edgeCount nodes in the site of region b,
 // up to 3 of them in that of region d, and one in the others.
-// It does so once with viewers of whole parts, and once with viewers of chunks.
+// It does so once with viewers of whole parts, and once with viewers of saved chunks.
 func simulate(t *testing.T, edgeCount int, test func(*simulation)) {
-	t.Parallel()
-	t.Run("parts", func(t *testing.T) { simulateForm(t, edgeCount, false, test) })
-	t.Run("chunks", func(t *testing.T) { simulateForm(t, edgeCount, true, test) })
+	simulateForms(t, edgeCount, []form{formParts, formSaved}, test)
 }
 
-func simulateForm(t *testing.T, edgeCount int, isStreamed bool, test func(*simulation)) {
+// simulateChunks is simulate with viewers of chunks, under each release policy.
+func simulateChunks(t *testing.T, edgeCount int, test func(*simulation)) {
+	simulateForms(t, edgeCount, []form{formImmediate, formSaved}, test)
+}
+
+func simulateForms(t *testing.T, edgeCount int, forms []form, test func(*simulation)) {
+	t.Parallel()
+	for _, form := range forms {
+		t.Run(string(form), func(t *testing.T) { simulateForm(t, edgeCount, form, test) })
+	}
+}
+
+func simulateForm(t *testing.T, edgeCount int, form form, test func(*simulation)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var membership cluster.Membership
@@ -85,7 +106,7 @@ func simulateForm(t *testing.T, edgeCount int, isStreamed bool, test func(*simul
 				membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint(region, "-edge-", number), Role: cluster.RoleEdge, Region: region, Site: region + "-edge"})
 			}
 		}
-		s := &simulation{t: t, isStreamed: isStreamed, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
+		s := &simulation{t: t, form: form, directory: cluster.NewDirectory(membership), hubs: map[Tier]map[string]*Hub{TierReplica: {}, TierRelay: {}, TierEdge: {}}}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Lets sleeping goroutines see the cancellation.
 		defer cancel()
@@ -135,7 +156,7 @@ func (s *simulation) startHub(tier Tier, node cluster.Node, disabledSafeguards .
 	go func() {
 		for {
 			select {
-			case <-hub.changedSubscriptions.signal:
+			case <-hub.changes.signal:
 				hub.Flush()
 			case <-hub.unflushedPeers.signal:
 				hub.Flush()
@@ -204,8 +225,10 @@ type host struct {
 	editEntry atomic.Pointer[func(*media.IndexEntry)]
 	// newest is the newest index that is cut.
 	newest atomic.Uint64
-	// editChunk, if set, changes each chunk before it is published.
+	// editChunk, if set, changes each chunk before it is published. It withholds one by setting its FrameCount to 0.
 	editChunk atomic.Pointer[func(*media.Chunk)]
+	// sendsNoChunkNotices keeps chunks unsaved.
+	sendsNoChunkNotices atomic.Bool
 	// epoch is that of term, the origin's position and the generation. Only the publishing goroutine uses them.
 	epoch uint64
 	term  [2]uint32
@@ -264,8 +287,12 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 		if term := [2]uint32{uint32(origin), media.GenerationOf(index)}; term != h.term {
 			h.term, h.epoch = term, h.epoch+1
 		}
-		for _, part := range parts {
-			h.publishChunk(ctx, origin, newChunk(&record.Entry, getFrameTrack(part.Track), number))
+		if h.simulation.form != formParts && h.channel == testChannel {
+			var chunks []*media.Chunk
+			for _, part := range parts {
+				chunks = append(chunks, newChunk(&record.Entry, getFrameTrack(part.Track), number))
+			}
+			h.publishChunks(ctx, origin, chunks)
 		}
 	}
 	time.Sleep(time.Millisecond)
@@ -310,28 +337,38 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 	return true
 }
 
-// publishChunk passes chunk to the replicas that would get its part in time.
-func (h *host) publishChunk(ctx context.Context, origin int, chunk *media.Chunk) {
-	if chunk.Channel, chunk.Epoch = h.channel, h.epoch; !h.simulation.isStreamed || h.isStalled.Load() || h.burstInterval.Load() > 0 {
+// publishChunks passes chunks and their notice to the replicas that would get their part in time.
+func (h *host) publishChunks(ctx context.Context, origin int, chunks []*media.Chunk) {
+	if h.isStalled.Load() || h.burstInterval.Load() > 0 {
 		return
 	}
-	if editChunk := h.editChunk.Load(); editChunk != nil {
-		(*editChunk)(chunk)
+	for _, chunk := range chunks {
+		chunk.Channel, chunk.Epoch, chunk.IsImmediate = h.channel, h.epoch, h.simulation.form == formImmediate
+		if editChunk := h.editChunk.Load(); editChunk != nil {
+			(*editChunk)(chunk)
+		}
 	}
 	for position, name := range replicaNames {
-		hub := h.simulation.hubs[TierReplica][name]
-		switch {
-		case position == origin:
-			hub.OnChunk(chunk)
-		case !h.simulation.getLinkSnapshot(replicaNames[origin], name).cutAt.IsZero():
-		case name == "b-0" && (h.missedCount.Load() > 0 || h.missesVideo.Load() && chunk.Track.IsVideo()):
-		default:
-			go func() {
-				if sleep(ctx, regionDelay) {
+		hub, stalled := h.simulation.hubs[TierReplica][name], h.stalledReplica.Load()
+		chunkDelay, saveDelay := regionDelay, time.Millisecond
+		if position == origin {
+			chunkDelay, saveDelay = 0, 2*regionDelay
+		} else if !h.simulation.getLinkSnapshot(replicaNames[origin], name).cutAt.IsZero() || name == "b-0" && h.missedCount.Load() > 0 {
+			continue
+		}
+		notice := &media.ChunkNotice{Channel: h.channel, Epoch: h.epoch, Session: chunks[0].Session}
+		go func() {
+			sleep(ctx, chunkDelay)
+			for _, chunk := range chunks {
+				if chunk.FrameCount > 0 && (name != "b-0" || !h.missesVideo.Load() || !chunk.Track.IsVideo()) {
+					notice.Frames[chunk.Track] = media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()}
 					hub.OnChunk(chunk)
 				}
-			}()
-		}
+			}
+			if h.simulation.form == formSaved && !h.sendsNoChunkNotices.Load() && (stalled == nil || *stalled != name) && sleep(ctx, saveDelay) {
+				hub.OnChunksSaved(notice)
+			}
+		}()
 	}
 }
 
@@ -387,10 +424,12 @@ func newPayload(track media.Track, index uint64) []byte {
 func encodeFrames(track media.Track, index, first uint64, count int) (payload []byte) {
 	const headerSize = 8
 	frameCount, frameTicks := getFrameLayout(track)
+	data := make([]byte, partSizes[track]/int(frameCount)-headerSize)
+	payload = make([]byte, 0, count*(len(data)+2*headerSize))
 	for number := first; number < first+uint64(count); number++ {
-		data, text := make([]byte, partSizes[track]/int(frameCount)-headerSize), fmt.Sprint(track, media.GenerationOf(index), number)
-		copy(data, text)
-		copy(data[len(data)-32:], text)
+		identity := uint64(track)<<56 | uint64(media.GenerationOf(index))<<32 | number
+		binary.BigEndian.PutUint64(data, identity)
+		binary.BigEndian.PutUint64(data[len(data)-8:], identity)
 		payload = media.Frame{DecodeTime: int64(number) * frameTicks, Duration: frameTicks, Keyframe: true, Data: data}.AppendTo(payload)
 	}
 	return payload
@@ -399,8 +438,10 @@ func encodeFrames(track media.Track, index, first uint64, count int) (payload []
 // viewer is a Sink that checks every byte and the order of all calls.
 type viewer struct {
 	*Subscription
-	t             *testing.T
-	isStreamed    bool
+	t    *testing.T
+	form form
+	// savedTransit is the least time from the origin a-0 until the node knows of a save.
+	savedTransit  time.Duration
 	ignoresChunks atomic.Bool
 
 	mutex   sync.Mutex // guards the fields below
@@ -424,7 +465,7 @@ type frameKey struct {
 }
 
 func (v *viewer) SetDemand(demand Demand) {
-	if v.isStreamed {
+	if v.form != formParts {
 		demand.Streamed = demand.Tracks.With(media.TrackAudio)
 	}
 	v.Subscription.SetDemand(demand)
@@ -443,11 +484,15 @@ func (v *viewer) PutChunk(chunk *media.Chunk) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	assert.True(v.t, v.isStreamed, "chunk without demand")
+	assert.True(v.t, v.form != formParts, "chunk without demand")
 	assert.True(v.t, bytes.Equal(encodeFrames(chunk.Track, chunk.Index, chunk.FirstFrame, chunk.FrameCount), chunk.Payload), "bytes of %s/%d", chunk.Track, chunk.FirstFrame)
 	assert.Equal(v.t, v.entries[len(v.entries)-1].Session, chunk.Session)
 	assert.Equal(v.t, v.nextFrames[chunk.Track], chunk.FirstFrame, "first frame of a chunk of %s", chunk.Track)
 	v.nextFrames[chunk.Track] = chunk.EndFrame()
+	if !chunk.IsImmediate {
+		// No follower has flushed the chunk's last frame any sooner.
+		assert.GreaterOrEqual(v.t, time.Since(chunk.CaptureTime)-(chunk.End()-chunk.Start())+chunkInterval/2, regionDelay, "age of a saved chunk")
+	}
 	for number := chunk.FirstFrame; number < chunk.EndFrame(); number++ {
 		v.frameAges[frameKey{chunk.Track, chunk.Session, number}] = time.Since(chunk.CaptureTime)
 	}
@@ -470,22 +515,46 @@ func (v *viewer) measureChunks(track media.Track, first, last uint64) (missingCo
 	return missingCount, maxAge
 }
 
+// getMaxFrameAge returns the highest age at which a video frame of the parts from first to last came, in a chunk or else in its part.
+func (v *viewer) getMaxFrameAge(track media.Track, first, last uint64) (maxAge time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index := first; index <= last; index++ {
+		entry := newEntry(index)
+		trackEntry, _ := entry.FindTrack(track)
+		for position := range trackEntry.FrameCount {
+			age, found := v.frameAges[frameKey{track, entry.Session, trackEntry.FirstFrame + uint64(position)}]
+			if !found {
+				age = v.videoAges[track][index] + partDuration - time.Duration(position)*chunkInterval
+			}
+			maxAge = max(maxAge, age)
+		}
+	}
+	return maxAge
+}
+
 // requireStreamed checks that a viewer of chunks got every frame of the parts from first to
-// last in one, for audio and track, at most transit after the origin had it.
+// last in one, for audio and track, at most transit after the origin had it, or after the earliest notice.
 func (v *viewer) requireStreamed(track media.Track, first, last uint64, transit time.Duration) {
 	v.t.Helper()
+	if v.form == formSaved {
+		transit = max(transit+time.Millisecond, v.savedTransit)
+	}
 	for _, track := range []media.Track{media.TrackAudio, track} {
-		if missingCount, maxAge := v.measureChunks(track, first, last); v.isStreamed {
-			require.Zero(v.t, missingCount, "frames of %s that came only in their part", track)
+		if missingCount, maxAge := v.measureChunks(track, first, last); v.form != formParts {
+			require.Zero(v.t, missingCount, "frames of %s that came only in their part, from part %d on", track, uint32(first))
 			require.LessOrEqual(v.t, maxAge, chunkInterval+transit, "age of a chunk of %s", track)
 		}
 	}
 }
 
 func (s *simulation) startViewer(node, channel string, demand Demand) *viewer {
-	v := &viewer{t: s.t, isStreamed: s.isStreamed, frameAges: map[frameKey]time.Duration{}, videoAges: map[media.Track]map[uint64]time.Duration{}, playlists: map[uint64]hls.Playlist{}}
+	v := &viewer{t: s.t, form: s.form, frameAges: map[frameKey]time.Duration{}, videoAges: map[media.Track]map[uint64]time.Duration{}, playlists: map[uint64]hls.Playlist{}}
 	for track := range allTracks.All() {
 		v.videoAges[track] = map[uint64]time.Duration{}
+	}
+	if v.savedTransit = directDelay + 2*siteDelay; node[0] == 'b' || node[0] == 'c' {
+		v.savedTransit -= regionDelay
 	}
 	v.Subscription = s.hubs[TierEdge][node].Subscribe(channel, v)
 	v.SetDemand(demand)
@@ -548,6 +617,20 @@ func (v *viewer) PutPlaylist(track media.Track, index uint64, playlist hls.Playl
 	assert.Equal(v.t, v.entries[len(v.entries)-1].Index, index)
 	assert.Equal(v.t, expected, playlist)
 	v.playlists[index] = playlist
+}
+
+// viewerSummary is a snapshot of a viewer that has entries.
+type viewerSummary struct {
+	first, last          *media.IndexEntry
+	entryCount, gapCount int
+	maxPause             time.Duration
+	playlists            map[uint64]hls.Playlist
+}
+
+func (v *viewer) getSummary() viewerSummary {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return viewerSummary{v.entries[0], v.entries[len(v.entries)-1], len(v.entries), v.gapCount, v.maxPause, maps.Clone(v.playlists)}
 }
 
 // listMissing returns the indexes from first to last whose part of track was not delivered.

@@ -185,7 +185,7 @@ func TestEdgeWhoseOwnIngressIsFullStartsNothingAndStopsBeingTheOwner(t *testing.
 		copyCount := 0
 		for name, v := range viewers {
 			if name != owner {
-				require.Less(t, time.Since(v.entries[len(v.entries)-1].CaptureTime), 3*partDuration, name)
+				require.Less(t, time.Since(v.getSummary().last.CaptureTime), 3*partDuration, name)
 				copyCount += countStreamsFrom(s.hubs[TierEdge][name], "d-0", "d-1", "a-0", "b-0")
 			}
 		}

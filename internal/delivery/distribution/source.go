@@ -86,7 +86,7 @@ func (src *source) getInterest() interest {
 	} else {
 		result.optional = 0
 	}
-	if assignment := s.placement.target; result.mode == modeFull && assignment.IsStreamed() {
+	if assignment := s.placement.target; result.mode != modeProbe && assignment.IsStreamed() {
 		result.streamed = s.need.streamed & result.demanded.With(media.TrackAudio)
 		// Chunks are collected once, before the backhaul, and stay together inside the site.
 		if result.streamed != 0 && src.depth == 0 {

@@ -31,6 +31,10 @@ type stream struct {
 	// epoch is the highest that the node has seen. The origin of any other is deposed.
 	epoch  uint64
 	chunks [media.TrackCount]chunkLog
+	// earlyNotices have arrived before some of their chunks, oldest first.
+	earlyNotices []*media.ChunkNotice
+	// isChunkSaveSlow is set if the last notice followed its chunk by more than slowNoticeDelay.
+	isChunkSaveSlow bool
 	// incompleteTracks may have a part that waits for a chunk.
 	incompleteTracks media.TrackSet
 	// recipientBits is the union of the subscribers' chunkFeed.bit.

@@ -122,7 +122,7 @@ func (s *Subscription) update(change func() bool) {
 	defer s.mutex.Unlock()
 	if !s.isClosed && change() && !s.isScheduled {
 		s.isScheduled = true
-		s.hub.changedSubscriptions.push(s)
+		s.hub.changes.push(s)
 	}
 }
 
