@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/distribution"
@@ -42,6 +43,11 @@ type audience struct {
 	// indexes has the index of each entry that has arrived, by the number of its parts modulo historyLength.
 	indexes [historyLength]struct{ number, index int }
 	entryAt time.Duration
+	// chunks describes the last chunk of each track.
+	chunks [media.TrackCount]struct {
+		nextFrame       uint64
+		receivedAt, age time.Duration
+	}
 	// silence is the length of the present gap in the audio.
 	silence time.Duration
 }
@@ -63,7 +69,14 @@ func (a *audience) PutEntry(entry *media.IndexEntry, _ []byte) {
 
 func (a *audience) PutVideo(track media.Track, index uint64, _ []byte) { a.addPart(track, index) }
 
-func (a *audience) PutChunk(*media.Chunk) {}
+// PutChunk checks that no frame comes twice or has another's bytes.
+func (a *audience) PutChunk(chunk *media.Chunk) {
+	w, stream := a.host.world, &a.chunks[chunk.Track]
+	if chunk.FirstFrame < stream.nextFrame || !bytes.Equal(chunk.Payload, a.host.generateFrame(chunk.Track, int(chunk.FirstFrame)).AppendTo(nil)) {
+		w.addViolation("chunks: %v got frame %d of %s after frame %d, or with other bytes", a, chunk.FirstFrame, chunk.Track, stream.nextFrame-1)
+	}
+	stream.nextFrame, stream.receivedAt, stream.age = chunk.EndFrame(), w.scheduler.now, a.edge.node.Now().Sub(chunk.CaptureTime)
+}
 
 func (a *audience) PutPlaylist(media.Track, uint64, hls.Playlist) {}
 
@@ -97,6 +110,9 @@ func (a *audience) selectRendition(now time.Duration, maxBitrate int) {
 			demand.Tracks = demand.Tracks.With(track)
 		}
 	}
+	if a.host.world.hasPushViewers {
+		demand.Streamed = demand.Tracks.With(media.TrackAudio)
+	}
 	a.subscription.SetDemand(demand)
 }
 
@@ -113,6 +129,10 @@ func (a *audience) samplePlayout(now time.Duration, second *Second) {
 		second.MaxAudioGap, second.silentAudience = a.silence, a
 	}
 	second.SampleCount += a.viewerCount
+	if last := &a.chunks[media.VideoTrack(a.rendition)]; last.receivedAt > 0 && now-last.receivedAt < partDuration {
+		second.StreamedCount += a.viewerCount
+		second.ChunkAgeSum += last.age * time.Duration(a.viewerCount)
+	}
 	tracks := a.findTracks(delayBudget)
 	if tracks.Without(media.TrackAudio) == 0 {
 		second.OutOfBudgetCount += a.viewerCount

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -17,7 +16,6 @@ const (
 	encoderDelay    = 100 * time.Millisecond
 	// originPollInterval is how often a host without an origin looks for one.
 	originPollInterval = 50 * time.Millisecond
-	timescale          = 1000
 )
 
 // host publishes one channel. Part number i is captured from start + i x partDuration.
@@ -37,7 +35,9 @@ type host struct {
 	// appended has the latest record in each slot until it is acknowledged.
 	appended      map[replication.Slot]appendedRecord
 	capturedCount int
-	connection    *hostConnection
+	// capturedFrameCount counts the frames of each track that have reached the origin.
+	capturedFrameCount int
+	connection         *hostConnection
 	// latestEpoch is that of the last origin that started, and originStartCount counts them after the warm-up.
 	latestEpoch      uint64
 	originStartCount int
@@ -80,6 +80,9 @@ func (h *host) publish() {
 			h.unsaved[hostPart{h.capturedCount, track}] = true
 		}
 	}
+	for h.start+h.getFrameStart(h.capturedFrameCount+1) <= s.now-delay-encoderDelay {
+		h.capturedFrameCount++
+	}
 	if epoch == 0 {
 		h.connection.suspend()
 		s.schedule(s.now+originPollInterval, h.publish)
@@ -89,7 +92,11 @@ func (h *host) publish() {
 		h.connection = h.connect(h.replicas[h.origin], epoch)
 	}
 	h.connection.resume()
-	s.schedule(h.start+time.Duration(h.capturedCount+1)*partDuration+encoderDelay+delay, h.publish)
+	next := time.Duration(h.capturedCount+1) * partDuration
+	if h.world.hasPushViewers {
+		next = min(next, h.getFrameStart(h.capturedFrameCount+1))
+	}
+	s.schedule(h.start+next+encoderDelay+delay, h.publish)
 }
 
 func (h *host) countOriginStart(epoch uint64) {
@@ -128,54 +135,4 @@ func (h *host) listVideoTracks() (tracks media.TrackSet) {
 		tracks = tracks.With(media.TrackVideo0 + media.Track(rendition))
 	}
 	return tracks
-}
-
-func (h *host) getKbps(track media.Track) float64 {
-	if track.IsVideo() {
-		return h.Group.LadderKbps[track.Rendition()]
-	}
-	return h.Group.AudioKbps
-}
-
-func (h *host) getPartSize(track media.Track) int {
-	return max(int(h.getKbps(track)*1000/8*partDuration.Seconds()), 8)
-}
-
-func (h *host) isKeyframe(part hostPart) bool {
-	return !part.track.IsVideo() || part.number%int(max(h.Group.KeyframeInterval/partDuration, 1)) == 0
-}
-
-// generateEntry returns the index record at index for the parts with number.
-func (h *host) generateEntry(index uint64, number int) []byte {
-	start := time.Duration(number) * partDuration
-	record := media.IndexRecord{Audio: h.generateFrame(hostPart{number, media.TrackAudio}), Entry: media.IndexEntry{
-		Index: index, Segment: index / partsPerSegment, PartInSegment: int(index % partsPerSegment),
-		Start: start, Duration: partDuration, CaptureTime: h.world.toClusterTime(h.start + start), CutDelay: encoderDelay,
-	}}
-	for track := range h.listVideoTracks().With(media.TrackAudio).All() {
-		record.Entry.Tracks = append(record.Entry.Tracks, media.TrackEntry{
-			Track: track, Timescale: timescale, StartTicks: start.Milliseconds(), DurationTicks: partDuration.Milliseconds(),
-			Present: true, Keyframe: h.isKeyframe(hostPart{number, track}),
-		})
-		if record.Entry.PartInSegment == 0 {
-			const aacLowComplexityStereo = "\x11\x90"
-			record.Entry.Configs = append(record.Entry.Configs, media.TrackConfig{Track: track, Data: []byte(aacLowComplexityStereo), Bitrate: int(1000 * h.getKbps(track))})
-		}
-	}
-	return record.Encode()
-}
-
-// generateFrame returns a part of one frame.
-func (h *host) generateFrame(part hostPart) []byte {
-	return media.Frame{
-		DecodeTime: int64(part.number) * partDuration.Milliseconds(), Duration: partDuration.Milliseconds(),
-		Keyframe: h.isKeyframe(part), Data: generateData(part, h.getPartSize(part.track)),
-	}.AppendTo(nil)
-}
-
-// generateData returns size bytes that identify part, and are zero from the ninth on.
-func generateData(part hostPart, size int) []byte {
-	data := make([]byte, size)
-	binary.BigEndian.PutUint64(data, uint64(part.number)<<8|uint64(part.track))
-	return data
 }

@@ -40,6 +40,10 @@ type hostConnection struct {
 	epoch  uint64
 	// nextNumber is that of the first part that is neither sent nor in backlog.
 	nextNumber int
+	// streamed are the tracks whose frames leave as chunks, from nextFrame on, for the part at nextIndex.
+	streamed  media.TrackSet
+	nextFrame int
+	nextIndex uint64
 	// backlog has the parts that wait for credit, oldest first.
 	backlog                []hostPart
 	creditBytes            int
@@ -88,7 +92,10 @@ func (c *hostConnection) resume() {
 func (c *hostConnection) read() {
 	h, machine := c.host, c.origin.replica.machine
 	status := machine.GetStatus(h.stream)
-	if c.isReading = false; c.isSuspended || !status.Leading || status.Epoch != c.epoch || c.nextNumber >= h.capturedCount {
+	if c.isReading = false; c.isSuspended || !status.Leading || status.Epoch != c.epoch {
+		return
+	}
+	if c.appendChunks(); c.nextNumber >= h.capturedCount {
 		return
 	}
 	if c.nextNumber < h.capturedCount-livePartCount {
@@ -99,25 +106,29 @@ func (c *hostConnection) read() {
 		}
 	}
 	index := status.NextIndex
-	for ; c.nextNumber < h.capturedCount; c.nextNumber, index = c.nextNumber+1, index+1 {
-		c.appendLiveParts(index)
+	for ; c.nextNumber < h.capturedCount; index++ {
+		c.startChunks(index, c.appendLiveParts(index))
+		c.nextNumber++
+		c.appendChunks()
 	}
 	c.appendBacklog(index - 1)
 	c.origin.requestFlush()
 }
 
-// appendLiveParts appends the entry of c.nextNumber at index, and the renditions that the origin admits.
-func (c *hostConnection) appendLiveParts(index uint64) {
-	h := c.host
+// appendLiveParts appends the entry of c.nextNumber at index, and the renditions that the origin admits. It returns their tracks.
+func (c *hostConnection) appendLiveParts(index uint64) media.TrackSet {
+	h, present := c.host, media.TrackSet(0).With(media.TrackAudio)
 	c.appendRecord(replication.Slot{Index: index}, h.generateEntry(index, c.nextNumber), hostPart{c.nextNumber, media.TrackAudio})
 	renditionCount := c.origin.replica.machine.GetCutoff().CountRenditions(h.ID)
 	for track := range h.listVideoTracks().All() {
 		if part := (hostPart{c.nextNumber, track}); int(replication.RankTrack(track, h.listVideoTracks())) < renditionCount {
-			c.appendRecord(replication.Slot{Index: index, Track: track}, h.generateFrame(part), part)
+			c.appendRecord(replication.Slot{Index: index, Track: track}, h.generatePart(part), part)
+			present = present.With(track)
 		} else {
 			c.backlog = append(c.backlog, part)
 		}
 	}
+	return present
 }
 
 // appendBacklog appends one record at index, with as much of the backlog as the origin has granted.

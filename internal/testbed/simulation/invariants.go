@@ -21,6 +21,9 @@ const (
 	maxLiveTrafficGrowth = 1.5
 	// maxOutOfBudgetShare applies from recoveryTime after a node has become slow.
 	maxOutOfBudgetShare = 0.01
+	// From streamingRecoveryTime after recoveryTime, minStreamedShare of the samples come in chunks, unless a node is busier than maxStreamingUtilization.
+	streamingRecoveryTime                     = 10 * time.Second
+	minStreamedShare, maxStreamingUtilization = 0.95, 0.6
 )
 
 func (w *world) addViolation(format string, arguments ...any) {
@@ -49,6 +52,11 @@ func (w *world) checkInvariants() {
 	})
 	checkSeconds("recovery of links", func(at time.Duration, s *Second) string {
 		return describeIf(!w.isImpaired(at, true) && s.impairedLink != "", "%d links shed and %d are silent, such as %s", s.SheddingLinkCount, s.SilentLinkCount, s.impairedLink)
+	})
+	checkSeconds("streaming", func(at time.Duration, s *Second) string {
+		isExpected := w.hasPushViewers && s.SampleCount > 0 && s.MaxUtilization < maxStreamingUtilization && !w.isImpaired(at, true) && !w.isImpaired(at-streamingRecoveryTime, true) &&
+			!w.isImpaired(at-streamingRecoveryTime/2, true)
+		return describeIf(isExpected && s.GetStreamedShare() < minStreamedShare, "only %.0f%% of samples come in chunks", 100*s.GetStreamedShare())
 	})
 	checkSeconds("admission", func(at time.Duration, s *Second) string {
 		return describeIf(!w.isImpaired(at, true) && s.RefusalCount > 0, "%d joins are refused", s.RefusalCount)

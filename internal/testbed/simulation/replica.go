@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/storage/streaming"
 )
 
 const (
@@ -19,9 +21,13 @@ const (
 // replica connects the replication state machine of a regional node to its links,
 // its replica hub and a disk of unlimited throughput. It implements replication.Effects.
 type replica struct {
-	node    *node
-	machine *replication.Machine
-	hub     *distribution.Hub
+	node      *node
+	machine   *replication.Machine
+	hub       *distribution.Hub
+	streaming *streaming.Machine
+	// unflushedChunk is the sequence of the newest chunk that waits for the disk, or 0. rebuilt has the proposals that streaming has restored.
+	unflushedChunk uint64
+	rebuilt        []func()
 	// peerNames are the nodes that share a stream with this one, in order.
 	peerNames []string
 	stored    map[media.PartKey]storedRecord
@@ -33,7 +39,7 @@ type replica struct {
 	readCredit float64
 }
 
-// storedRecord has the first bytes of the payload in prefix. The others are zero.
+// storedRecord has the first bytes of the payload in prefix, from which restoreRecord derives the others.
 type storedRecord struct {
 	replication.Record
 	prefix []byte
@@ -49,6 +55,8 @@ func (n *node) startReplica() (err error) {
 	r := &replica{node: n, stored: map[media.PartKey]storedRecord{}, outbox: replication.NewOutbox(n)}
 	n.replica, r.machine = r, replication.NewMachine(n.Name, n.world.random.Uint64(), r)
 	r.machine.FinishRestore(nil)
+	r.streaming = streaming.NewMachine(r.machine, (*streamingEffects)(r))
+	n.Handle(streaming.LinkKind, r.receiveStreamingMessage)
 	n.Handle(replication.LinkKind, r.receiveMessages)
 	n.repeat(n.world.drawPhase(replicationTickInterval), replicationTickInterval, func(time.Duration) { r.tick() })
 	if r.hub, err = n.startHub(distribution.TierReplica); err == nil {
@@ -75,6 +83,7 @@ func (r *replica) tick() {
 	}
 	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag(), CPUTime: r.node.used, Cores: getNominalCores(r.node.Node)})
 	r.machine.Tick(r.node.scheduler.now)
+	r.streaming.Tick(r.node.scheduler.now)
 	r.readPayloads()
 	r.node.requestFlush()
 }
@@ -90,11 +99,22 @@ func (r *replica) readPayloads() {
 		}
 		r.readCredit -= read.message.GetWeight()
 		r.node.charge(scaleCost(diskCost, stored.Size))
-		stored.Payload = make([]byte, stored.Size)
-		if copy(stored.Payload, stored.prefix); read.message.Complete(stored.Record) {
+		if read.message.Complete(r.restoreRecord(read.message.Stream.Channel, stored)) {
 			r.outbox.Add(read.to, &read.message)
 		}
 	}
+}
+
+// restoreRecord returns stored, a record of channel, with its payload.
+func (r *replica) restoreRecord(channel string, stored storedRecord) replication.Record {
+	if h := r.node.world.hostByChannel[channel]; stored.Track.IsVideo() {
+		decodeTime, _ := binary.Varint(stored.prefix)
+		stored.Payload = h.generatePart(hostPart{int(decodeTime) / frameTicks / h.getFramesPerPart(), stored.Track})
+	} else {
+		stored.Payload = make([]byte, stored.Size)
+		copy(stored.Payload, stored.prefix)
+	}
+	return stored.Record
 }
 
 func (r *replica) receiveMessages(from string, header, payload []byte) {
@@ -105,6 +125,7 @@ func (r *replica) receiveMessages(from string, header, payload []byte) {
 
 func (r *replica) flush() {
 	r.outbox.Flush()
+	r.streaming.Flush()
 	for _, announce := range r.announcements {
 		announce()
 	}
@@ -114,7 +135,7 @@ func (r *replica) flush() {
 func (r *replica) Send(to string, message replication.Message) {
 	if message.NeedsPayload() {
 		r.reads = append(r.reads, queuedRead{to, message, message.GetDeadline(r.node.Now())})
-	} else {
+	} else if !r.streaming.SendReference(to, &message) {
 		r.outbox.Add(to, &message)
 	}
 }
@@ -142,8 +163,11 @@ func (r *replica) OnHeld(stream replication.StreamID, record replication.Record)
 	if record.IsBacklog() {
 		return
 	}
+	r.streaming.OnHeld(stream, &record)
 	r.announcements = append(r.announcements, func() {
-		r.hub.OnPart(media.Part{PartKey: stream.Key(record.Slot), Payload: record.Payload}, record.Epoch)
+		if r.hub.OnPart(media.Part{PartKey: stream.Key(record.Slot), Payload: record.Payload}, record.Epoch); record.IsEntry() {
+			r.renewDemand(stream)
+		}
 	})
 }
 
@@ -151,6 +175,7 @@ func (r *replica) OnSaved(stream replication.StreamID, record replication.Record
 	if record.IsBacklog() {
 		return
 	}
+	r.streaming.OnSaved(stream, &record)
 	r.announcements = append(r.announcements, func() {
 		r.hub.OnSaved(media.SaveNotice{PartKey: stream.Key(record.Slot), Size: record.Size, Hash: record.Hash})
 	})

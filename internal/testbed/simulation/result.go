@@ -24,9 +24,12 @@ type Second struct {
 	// A sample is one viewer for one part. It is reduced unless it has the top rendition within the budget.
 	SampleCount, OutOfBudgetCount, ReducedCount int
 	OutOfBudgetByRegion                         map[string]int
-	MaxAudioGap                                 time.Duration
-	RedirectCount, RefusalCount, MoveCount      int
-	OriginStartCount                            int
+	// StreamedCount samples got their video in chunks, whose ages at the edge add up to ChunkAgeSum.
+	StreamedCount                          int
+	ChunkAgeSum                            time.Duration
+	MaxAudioGap                            time.Duration
+	RedirectCount, RefusalCount, MoveCount int
+	OriginStartCount                       int
 	// SentBytes has what all links sent of each class, and OtherBytes their headers, acknowledgements and padding.
 	SentBytes  [link.ClassCount]uint64
 	OtherBytes uint64
@@ -56,14 +59,20 @@ func (s *Second) GetOutOfBudgetShare() float64 {
 	return float64(s.OutOfBudgetCount) / float64(max(s.SampleCount, 1))
 }
 
+// GetStreamedShare returns the share of samples whose video came in chunks.
+func (s *Second) GetStreamedShare() float64 {
+	return float64(s.StreamedCount) / float64(max(s.SampleCount, 1))
+}
+
 // WriteTable writes one row for each second.
 func (r *Result) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "s\tviewers\tout %\treduced %\taudio gap\tredirects\trefusals\tmoves\torigin starts\tunsaved\t"+
+	fmt.Fprintln(table, "s\tviewers\tout %\treduced %\tstreamed %\tchunk age\taudio gap\tredirects\trefusals\tmoves\torigin starts\tunsaved\t"+
 		"Mbit/s: control\taudio\tvideo\tredundant\tbulk\tother\tlinks\tshedding\tsilent\tlag\tCPU %\t  out of budget by region")
 	for index, s := range r.Seconds {
-		fmt.Fprintf(table, "%d\t%d\t%.2f\t%.2f\t%s\t%d\t%d\t%d\t%d\t%d\t", index, s.SampleCount/int(time.Second/partDuration), 100*s.GetOutOfBudgetShare(),
-			100*float64(s.ReducedCount)/float64(max(s.SampleCount, 1)), s.MaxAudioGap, s.RedirectCount, s.RefusalCount, s.MoveCount, s.OriginStartCount, s.UnsavedPartCount)
+		fmt.Fprintf(table, "%d\t%d\t%.2f\t%.2f\t%.0f\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t", index, s.SampleCount/int(time.Second/partDuration), 100*s.GetOutOfBudgetShare(),
+			100*float64(s.ReducedCount)/float64(max(s.SampleCount, 1)), 100*s.GetStreamedShare(), (s.ChunkAgeSum / time.Duration(max(s.StreamedCount, 1))).Round(time.Millisecond),
+			s.MaxAudioGap, s.RedirectCount, s.RefusalCount, s.MoveCount, s.OriginStartCount, s.UnsavedPartCount)
 		for _, byteCount := range append(s.SentBytes[:], s.OtherBytes) {
 			fmt.Fprintf(table, "%.1f\t", float64(byteCount)*8/1e6)
 		}

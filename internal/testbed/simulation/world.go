@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -29,6 +30,8 @@ type world struct {
 	nodeByName    map[string]*node
 	hosts         []*host
 	hostByChannel map[string]*host
+	// hasPushViewers makes every audience take chunks.
+	hasPushViewers bool
 	// linkFaults are those in force, by their index in the scenario.
 	linkFaults map[int]emulator.Fault
 	caps       []*capRecord
@@ -43,6 +46,7 @@ func Run(s *scenario.Scenario) (*Result, error) {
 		scenario: s, scheduler: newScheduler(s.Warmup + s.Duration), random: rand.New(rand.NewPCG(s.Seed, 0)),
 		nodeByName: map[string]*node{}, hostByChannel: map[string]*host{}, linkFaults: map[int]emulator.Fault{}, result: newResult(s),
 	}
+	w.hasPushViewers = slices.ContainsFunc(s.Viewers, func(cohort scenario.Cohort) bool { return cohort.Protocol != scenario.ProtocolHLS })
 	membership := cluster.Membership{RoundTrips: s.Topology.RoundTrips}
 	for _, member := range s.Topology.ListNodes() {
 		if member.Role == cluster.RoleRegional || member.Role == cluster.RoleEdge {
