@@ -11,7 +11,7 @@ const (
 	// recordCost is the number of payload bytes that take as much CPU time as the handling of one record in a range.
 	recordCost = 8 << 10
 	// Repair may make the event loop later by lagBudget, and the flush of a live part by flushBudget.
-	lagBudget, flushBudget = 10 * time.Millisecond, 30 * time.Millisecond
+	lagBudget, flushBudget = 5 * time.Millisecond, 30 * time.Millisecond
 	// repairHeadroomFactor times the CPU time that backlog leaves unused is left unused by repair, so backlog goes first.
 	repairHeadroomFactor = 1.2
 	// repairGain is the relative growth of a rateLimit in a second while repair has no effect on live media. It falls at up to minHeadroom times that.
