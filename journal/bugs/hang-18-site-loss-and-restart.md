@@ -31,9 +31,15 @@ The core tester, a model, found two more cases. A rejoin needed the response to 
 
 With three regions, the operator had no way to end the wait, because c kept its seat. A removed node now answers a catch-up as an empty disk would, and repair skips it. The stream is sealed, since b's disk may be old too. `TestRemovalOfALostReplicaWithoutASpareEndsTheCatchUp`.
 
+## A graceful stop
+
+A handover at SIGTERM covers no crash, but it does cover the restarts that an operator chooses, and it has none of the cost of a shorter delay: the node is leaving anyway. A stopping node now excludes every silent replica at once. It waits for a second snapshot from its partner, which shows that its own has arrived, and needs no new message. `TestReplicaRestartsGracefullySoonAfterTheLossOfASite` fails on 3f67d85, whose restarted node stays unready. `TestSimulationOfGracefulStops` passes 30,000 schedules.
+
+For a crash, a could take the closing of b's connection as proof that b has voted for nobody since its last acknowledgement. That was rejected by reasoning: it would make safety depend on a timeout.
+
 ## Still open
 
-There is no deposit if b restarts within about 22 s of c's loss or 2 s of a channel's creation, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
+There is no deposit if b crashes within about 22 s of c's loss or 2 s of a channel's creation, if a and b restart together, or if b restarts again before it has caught up. The two histories then cannot be told apart. A shorter delay would only narrow this, and would give each brief partition the cost above.
 
 The show continues in a new generation, and single parts stay readable. An unknown event ID gets 503 for up to five minutes. A recording that needs the old generation gets 503 until c runs again on any disk, or is removed with `DELETE /v1/nodes/NAME`. `TestScanSucceedsAfterASiteLossAndARestart` is an expected failure.
 
