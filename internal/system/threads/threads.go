@@ -27,24 +27,24 @@ const (
 	// count by burstFactor, and the count does not fall for the policy's burstMemory.
 	maxLateness = 15 * time.Millisecond
 	burstFactor = 4
-	// The CPU time of each usageWindow should be at most targetUtilization of the threads'.
-	usageWindow       = time.Second
-	targetUtilization = 0.7
+	usageWindow = time.Second
 	// maxSingleThreadUsage is the usage in cores, measured on two threads, that one can carry.
 	maxSingleThreadUsage = 0.9
 )
 
 // policy is what a kind of process pays to be ready for bursts.
 type policy struct {
-	minCount    int
-	burstMemory time.Duration
+	minCount int
+	// The CPU time of each usageWindow should be at most targetUtilization of the threads'.
+	targetUtilization float64
+	burstMemory       time.Duration
 }
 
 var (
-	defaultPolicy = policy{minCount: 1, burstMemory: 3 * time.Second}
-	// GOMAXPROCS cannot change during a garbage collection. A node whose collections
-	// delay its timers must therefore keep its threads from one collection to the next.
-	mediaPolicy = policy{minCount: 2, burstMemory: 10 * time.Second}
+	defaultPolicy = policy{minCount: 1, targetUtilization: 0.7, burstMemory: 3 * time.Second}
+	// A garbage collection takes a quarter of the threads, which must not delay frames. GOMAXPROCS cannot
+	// change during one, so a node whose collections delay its timers keeps its threads until the next.
+	mediaPolicy = policy{minCount: 2, targetUtilization: 0.55, burstMemory: 10 * time.Second}
 )
 
 // adaptedLimit is GOMAXPROCS from before the adaptation, or 0 without one.
@@ -96,7 +96,7 @@ func (c *controller) update(now time.Duration, readCPUTime func() time.Duration)
 	cpuTime := readCPUTime()
 	cores := float64(cpuTime-c.windowCPUTime) / float64(now-c.windowStart)
 	c.windowStart, c.windowCPUTime = now, cpuTime
-	required := min(int(math.Ceil(cores/targetUtilization)), c.limit)
+	required := min(int(math.Ceil(cores/c.targetUtilization)), c.limit)
 	// Much of the usage of two threads is the cost of waking each other.
 	if c.count == 2 && cores < maxSingleThreadUsage {
 		required = 1
