@@ -185,12 +185,10 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		return
 	}
 	now := v.readClock()
+	v.ladder.AudioLag = now - v.audioEndCaptured - v.lowestAudioAge
 	change(now)
 	v.hedger.ObservePause(now, now-v.checkTime, time.Duration(v.readTime.Load()))
 	v.buffer.Pacer.Reserve = v.findReserve(now)
-	if v.liveTime > 0 && now >= v.liveTime {
-		v.buffer.IsLive, v.liveTime = true, 0
-	}
 	v.buffer.Advance(now)
 	if v.buffer.HasStarted() {
 		v.ladder.StartPlayout()
@@ -213,6 +211,9 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		v.reconcileStreams(now)
 		v.startBackgroundRequests(now)
 		next = min(next, v.findNextCheck(now))
+	}
+	if v.buffer.StartTime > now {
+		next = min(next, v.buffer.StartTime)
 	}
 	if v.buffer.IsWaiting() || v.events.HasPending() {
 		next = min(next, now+busyTickInterval)

@@ -14,7 +14,8 @@ import (
 // testAdaptation is testChunks with an edge "a" that adapts.
 func testAdaptation(t *testing.T, test func(*testing.T, *viewing, *mockEdge)) {
 	testChunks(t, func(t *testing.T, v *viewing) {
-		v.show.edges["a"].adapts = true
+		v.show.edges["a"].adapts, v.initialBandwidth = true, 20_000_000
+		v.createViewer(v.protocol)
 		test(t, v, v.show.edges["a"])
 	})
 }

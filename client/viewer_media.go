@@ -18,6 +18,10 @@ const (
 	minLiveIdle = 30 * time.Millisecond
 	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
 	minChunkIdle = 8 * time.Millisecond
+	// A join starts to play without the rest of its backlog if that has taken maxBacklogWait, and would take as long again.
+	maxBacklogWait = 80 * time.Millisecond
+	// Video that is still late maxBacklogDuration after its request is typical of the path.
+	maxBacklogDuration = 4 * time.Second
 	// At an edge that was cold, chunks follow the first live part within firstChunkWait.
 	firstChunkWait = 15 * time.Millisecond
 	// Video is continuous if it resumes within maxVideoHole, since the duration of a chunk is a prediction.
@@ -48,9 +52,11 @@ type viewerPosition struct {
 	// audioChunk and videoChunk are the latest chunks that play, and videoEnd ends all video of videoTrack.
 	audioChunk, videoChunk chunkPosition
 	videoEnd               playout.Point
-	// hasChunks is true once any has arrived. Until then, a join may start at liveTime, unless that is 0.
+	// firstVideoTime is when the join's video began to arrive, at firstVideoPoint.
+	firstVideoTime  time.Duration
+	firstVideoPoint playout.Point
+	// hasChunks is true once any has arrived.
 	hasChunks bool
-	liveTime  time.Duration
 	// reported is what the trace has received of each track.
 	reported [media.TrackCount]reportedMedia
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
@@ -59,6 +65,8 @@ type viewerPosition struct {
 	// without a failover.SilenceTimeout since audioResumeTime.
 	lastAudio                            playout.Part
 	audioTime, audioAge, audioResumeTime time.Duration
+	// The audio so far ends at the capture time audioEndCaptured. None has arrived sooner after its capture than lowestAudioAge.
+	audioEndCaptured, lowestAudioAge time.Duration
 	// bufferedAudio had not played at audioTime.
 	bufferedAudio time.Duration
 	// timelyAudioTime is audioTime without the parts that were late at a degraded edge.
@@ -103,6 +111,7 @@ func (v *Viewer) setStartPosition(now time.Duration, position *push.Position) {
 	v.nextAudio = max(position.KeyframeIndex, max(position.Index, joinAudioParts)-joinAudioParts)
 	v.nextEntry, v.audioTime, v.audioResumeTime = v.nextAudio, now+2*v.clock.RoundTrip(), now
 	v.timelyAudioTime = v.audioTime
+	v.audioEndCaptured, v.lowestAudioAge = v.joinCaptured, v.audioTime-v.joinCaptured
 	v.listedPosition = playlistPosition{position.Segment, position.PartInSegment}
 }
 
@@ -206,7 +215,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		v.buffer.IsLive = v.buffer.IsLive || v.available&v.findDeclaredVideo() == 0 || v.selectVideo() == noVideo || v.isInOutage
 	}
 	// The audio of a join waits behind the video's backlog. Only a slow link starts to play before that has arrived.
-	isSlowJoin := v.ladder.IsConstrained(now) && !v.buffer.HasStarted() && part.Index >= v.joinIndex
+	isSlowJoin := v.buffer.StartsEarly && !v.buffer.IsLive && part.Index >= v.joinIndex
 	isTypical := stream.isLive && (v.buffer.IsLive || v.buffer.HasStarted()) || isSlowJoin
 	// The buffer must suit the serving edge before the stream that it replaces closes.
 	if isTypical && (isNewMedia || part.Data != nil && stream.role == roleActive) {
@@ -228,6 +237,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	} else {
 		v.ladder.ObserveAudio(part.byteCount, part.duration)
 	}
+	v.audioEndCaptured, v.lowestAudioAge = max(v.audioEndCaptured, span.Captured+span.End-span.Start), min(v.lowestAudioAge, v.audioAge)
 	v.buffer.AddAudio(now, span)
 	v.bufferedAudio = max(v.buffer.Delay()-v.audioAge, 0) + span.End - span.Start
 	if v.options.DisableAudioClock && v.buffer.Rung() == ladder.AudioOnly {
@@ -240,6 +250,18 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 			v.observeBacklog(now, video, lag, transfer{})
 		}
 	}
+}
+
+// isVideoLive reports whether part shows that the backlog of its stream has arrived.
+func (v *Viewer) isVideoLive(now time.Duration, stream *viewerStream, part *receivedPart) bool {
+	switch {
+	case now-stream.roleTime > maxBacklogDuration:
+		return true
+	case stream.audio:
+		// The edge sends current audio beside the backlog.
+		return stream.isLive && !part.isEnd && v.lastAudio.EndPoint().Sub(part.timing.EndPoint()) <= maxVideoHole
+	}
+	return part.followsIdle() && part.Index+maxLiveParts > v.nextAudio
 }
 
 // startsRendition reports whether part is the keyframe from which another rendition plays.
@@ -261,8 +283,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	// Video streams start at different keyframes, so one can deliver a part that another has passed.
 	reported := &v.reported[part.Track].indexes
 	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) && reported.contains(part.Index))
-	isRecent := part.Index+maxLiveParts > v.nextAudio
-	stream.isLive = stream.isLive || stream.hasVideoPart && part.followsIdle() && isRecent
+	stream.isVideoLive = stream.isVideoLive || stream.hasVideoPart && v.isVideoLive(now, stream, part)
 	stream.hasVideoPart, stream.messageTime, v.route.videoFailureCount = true, now, 0
 	if isSwitch {
 		// After a step down, the frames that the viewer has of the higher rendition are decoded but not shown.
@@ -274,16 +295,39 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 			other.isDecoded = false
 		}
 	}
+	if !v.buffer.HasStarted() && !part.isEnd {
+		v.observeJoinVideo(now, stream, part)
+	}
 	v.decodeVideo(now, stream, part)
 	if part.isChunk {
 		stream.videoChunk = chunkPosition{part.after, part.Index}
 		return
 	}
 	if stream.nextVideo = max(stream.nextVideo, part.Index+1); part.isFallback {
-		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isLive
+		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isVideoLive
 		return
 	}
 	v.observeVideoTransfer(now, stream, part)
+}
+
+// observeJoinVideo decides whether playback waits for the rest of the backlog.
+func (v *Viewer) observeJoinVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
+	if v.firstVideoTime == 0 {
+		v.firstVideoTime, v.firstVideoPoint = part.started, part.timing.StartPoint()
+		if stream.maxVideo != 0 && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
+			// The edge selects a higher rendition once it has seen the acknowledgements.
+			v.buffer.StartTime = part.started + v.clock.RoundTrip() + busyTickInterval
+		}
+	}
+	end := part.timing.EndPoint()
+	elapsed := now - v.firstVideoTime
+	if elapsed < maxBacklogWait || stream.isVideoLive || v.buffer.StartsEarly {
+		return
+	}
+	if speed := float64(end.Sub(v.firstVideoPoint)) / float64(elapsed); float64(v.lastAudio.EndPoint().Sub(end)) > (speed-1)*float64(maxBacklogWait) {
+		v.buffer.StartsEarly = true
+		v.buffer.Pacer.ObserveArrival(now, v.lowestAudioAge)
+	}
 }
 
 // decodeVideo passes part to the buffer if it continues the video that plays.
@@ -332,25 +376,24 @@ func (v *Viewer) observeVideoArrival(now time.Duration, stream *viewerStream, sp
 	if v.lastAudio.End == 0 || media.GenerationOf(span.Index) != media.GenerationOf(v.lastAudio.Index) {
 		return
 	}
-	if stream.videoAge = now - v.lastAudio.Captured - (span.Start - v.lastAudio.Start); !stream.isLive {
+	if stream.videoAge = now - v.lastAudio.Captured - (span.Start - v.lastAudio.Start); !stream.isVideoLive {
 		return
 	}
 	if v.buffer.Pacer.ObserveArrival(now, stream.videoAge); !v.buffer.IsLive && now-v.audioTime < minLiveIdle {
 		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
 	}
-	if isChunk || stream.isWhole {
-		v.buffer.IsLive = true
-	} else if v.liveTime == 0 {
-		v.liveTime = now + firstChunkWait
+	if !v.buffer.IsLive && !isChunk && !stream.isWhole {
+		v.buffer.StartTime = max(v.buffer.StartTime, now+firstChunkWait)
 	}
+	v.buffer.IsLive = true
 }
 
 // observeFirstChunk forgets the ages of the whole parts with which a join begins.
 func (v *Viewer) observeFirstChunk() {
-	v.hasChunks, v.liveTime, v.buffer.IsLive = true, 0, false
+	v.hasChunks, v.buffer.IsLive = true, false
 	v.buffer.Pacer.Restart()
 	for _, stream := range v.streams {
-		stream.isLive = false
+		stream.isLive, stream.isVideoLive = false, false
 	}
 }
 

@@ -47,7 +47,7 @@ type trackChange struct {
 
 // start joins the channel, and starts playing at the edge that admits the viewer.
 func (v *Viewer) start(ctx context.Context) error {
-	if v.options.Protocol != ProtocolPushSingle {
+	if v.options.Protocol == ProtocolHLS {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, v.options.EdgeURLs[0]) })
 	}
 	session, err := v.requester.join(ctx, v.options.EdgeURLs, v.options.AcceptSteering)

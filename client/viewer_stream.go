@@ -76,14 +76,14 @@ type viewerStream struct {
 	videoChunk chunkPosition
 	// audioAge and videoAge are those of the first sample of the latest part or chunk when it arrived.
 	audioAge, videoAge time.Duration
-	// hasSwitch is true once the edge has named a video track.
-	hasSwitch bool
+	// hasSwitch is true once the edge has named a video track, and hasJoinSwitch once it has replaced that before playback.
+	hasSwitch, hasJoinSwitch bool
 	// hasFrameNumbers is true if the edge numbers frames, and so omits those that the request names.
 	hasFrameNumbers bool
 	// isDecoded is true while the viewer plays the stream's video.
 	isDecoded bool
-	// isLive is true once the stream has waited for a part, so its backlog has arrived.
-	isLive, hasVideoPart bool
+	// isLive is true once the backlog of the stream's audio has arrived, and isVideoLive once that of its video has.
+	isLive, isVideoLive, hasVideoPart bool
 	// isInterim marks the stream of openInterimStream.
 	isInterim bool
 	// lateCount counts the latest video parts that arrived after they were due.
@@ -121,18 +121,18 @@ func (v *Viewer) selectAudioTracks() streamTracks {
 // hasTimelyAudio reports whether stream alone delivers audio in time.
 func (v *Viewer) hasTimelyAudio(stream *viewerStream) bool {
 	isLevel := stream.ends[media.TrackAudio].Sub(v.lastAudio.EndPoint()) >= 0 || v.lastAudio.Track != media.TrackAudio
-	return stream.nextAudio >= v.nextAudio && isLevel || stream.nextAudio+1 >= v.nextAudio && v.isTimely(stream, stream.audioAge)
+	return stream.nextAudio >= v.nextAudio && isLevel || stream.nextAudio+1 >= v.nextAudio && stream.isLive && v.isTimely(stream.audioAge)
 }
 
 // hasTimelyVideo reports whether stream alone delivers the video that plays in time.
 func (v *Viewer) hasTimelyVideo(stream *viewerStream) bool {
 	isLevel := stream.ends[stream.video].Sub(v.videoEnd) >= 0 || v.videoChunk.End == 0
-	return v.videoTrack == stream.video && (stream.nextVideo >= v.nextVideo && isLevel || stream.nextVideo+1 >= v.nextVideo && v.isTimely(stream, stream.videoAge))
+	return v.videoTrack == stream.video && (stream.nextVideo >= v.nextVideo && isLevel || stream.nextVideo+1 >= v.nextVideo && stream.isVideoLive && v.isTimely(stream.videoAge))
 }
 
-// isTimely reports whether the buffer has grown to cover media of stream that arrives at age.
-func (v *Viewer) isTimely(stream *viewerStream, age time.Duration) bool {
-	return stream.isLive && age > 0 && age+minReplacementMargin <= v.buffer.Delay() && v.buffer.Pacer.OverdueAge() > age
+// isTimely reports whether the buffer has grown to cover media that arrives at age.
+func (v *Viewer) isTimely(age time.Duration) bool {
+	return age > 0 && age+minReplacementMargin <= v.buffer.Delay() && v.buffer.Pacer.OverdueAge() > age
 }
 
 // streamSet has a viewer's open streams.

@@ -71,9 +71,14 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	}
 	v.reportGap(ViewerGap{Track: stream.video, From: incomplete, To: math.MaxUint64, Cause: ViewerGapLadderStep})
 	v.streams.close(func(other *viewerStream) bool { return other.video == stream.video })
+	v.restartJoin()
+}
+
+// restartJoin drops the video of a join that has not started to play.
+func (v *Viewer) restartJoin() {
 	if !v.buffer.HasStarted() {
 		v.buffer.RestartJoin()
-		v.videoTrack, v.liveTime = noVideo, 0
+		v.videoTrack, v.firstVideoTime = noVideo, 0
 	}
 }
 
@@ -117,6 +122,10 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message p
 	if previous != noVideo && stream.hasVideoPart && (track == noVideo || message.Index > next) {
 		v.reportGap(ViewerGap{Track: previous, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep, FromEdge: true})
 	}
+	if isFollowed && stream.hasVideoPart && !v.buffer.HasStarted() {
+		v.restartJoin()
+		v.buffer.StartTime, stream.isVideoLive, stream.hasJoinSwitch = 0, false, true
+	}
 	if track != noVideo {
 		stream.request.VideoFrom, stream.request.AlignToKeyframe = message.Index, true
 		stream.nextVideo, stream.videoChunk, stream.isDecoded, stream.ends[track] = 0, chunkPosition{}, false, playout.Point{}
@@ -142,6 +151,7 @@ func (v *Viewer) abandonReportedVideo(track Track, from uint64) {
 // buildRequest returns the request that continues tracks from the viewer's position.
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
 	request := push.Request{Resume: true, From: v.nextAudio, AllowsChunks: !tracks.isWhole, MaxRendition: tracks.maxVideo}
+	request.IsJoin = tracks.maxVideo != 0 && !v.buffer.HasStarted()
 	if tracks.audio {
 		if request.AllowsChunks {
 			request.AudioAfter = v.audioChunk.findResumePosition(request.From)

@@ -26,6 +26,7 @@ type viewing struct {
 	show             *mockShow
 	lastMile         *emulator.LastMile
 	viewer           *client.Viewer
+	protocol         client.Protocol
 	initialBandwidth int
 	// edgeOrder is the viewer's EdgeURLs.
 	edgeOrder []string
@@ -72,6 +73,7 @@ func testProtocols(t *testing.T, test func(*testing.T, *viewing), protocols ...c
 
 func (v *viewing) createViewer(protocol client.Protocol) {
 	var err error
+	v.protocol = protocol
 	v.viewer, err = client.NewViewer(client.ViewerOptions{
 		EdgeURLs: v.edgeOrder, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth,
 		Trace: client.ViewerTrace{
@@ -100,7 +102,8 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 			OnResponse: func(response client.ViewerResponse) {
 				if response.Kind == client.ViewerRequestSession {
 					v.statuses = append(v.statuses, response.Status)
-				} else if response.Kind == client.ViewerRequestPush {
+				}
+				if response.Kind == client.ViewerRequestPush {
 					v.pushCount++
 				}
 			},

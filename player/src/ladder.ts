@@ -19,7 +19,8 @@ const RESERVE_MEMORY = 1500;
 /** The reserve for a step down that the player decides. */
 export const STEP_DOWN_RESERVE = 450;
 const EDGE_STEP_DOWN_RESERVE = 150;
-const MAX_EDGE_OVERLOAD = 600;
+const MAX_EDGE_OVERLOAD = 200;
+const MAX_AUDIO_LAG = 700;
 const MIN_OWN_DURATION = 15_000;
 const MAX_OWN_DURATION = 480_000;
 const MIN_DWELL = 2000;
@@ -65,6 +66,8 @@ export class Ladder {
   rendition = AUDIO_ONLY;
   /** Whether the serving edge can select the rendition. */
   edgeAdapts = false;
+  /** How much later the next audio is than the earliest has been. The caller keeps it current. */
+  audioLag = 0;
   #delegationTime = -Infinity;
   #overloadTime: number | undefined;
   #ownDuration = MIN_OWN_DURATION;
@@ -154,7 +157,8 @@ export class Ladder {
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
     if (this.isDelegated(now) && this.#getBitrate(this.rendition) > 0) return;
     let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
-    if (selected === AUDIO_ONLY) selected = this.lowest;
+    const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
+    if (selected === AUDIO_ONLY || (this.isDelegated(now) && !hadVideo && this.bandwidth < spareRate)) selected = this.lowest;
     if (hadVideo) this.#switchTo(now, selected);
     else [this.rendition, this.#lastVideo, this.#joinTime, this.#creditTime] = [selected, selected, now, now];
   }
@@ -262,7 +266,7 @@ export class Ladder {
   /** Returns false while the edge has time to step down. */
   #stepDown(now: number, bandwidth: number): boolean {
     if (this.isDelegated(now)) {
-      this.#overloadTime ??= now;
+      if (this.#overloadTime === undefined || this.audioLag < MAX_AUDIO_LAG) this.#overloadTime = now;
       this.#constrainedTime = now;
       if (now - this.#overloadTime < MAX_EDGE_OVERLOAD) return false;
       [this.#delegationTime, this.#overloadTime] = [now + this.#ownDuration, undefined];

@@ -99,6 +99,9 @@ export class Viewer implements RouterHost {
   audioTime: number;
   timelyAudioTime: number;
   bufferedAudio = 0;
+  /** The capture time at which the audio so far ends, and the lowest age at which any has arrived. */
+  #audioEndCaptureTime = 0;
+  #lowestAudioAge: number | undefined;
   /** The origin has announced a handover that ends by this time. */
   #handoverEnd = 0;
   audioResumeTime: number;
@@ -212,6 +215,10 @@ export class Viewer implements RouterHost {
     playout.isVideoInterrupted =
       this.#cursor.hasGap || !(this.#isFed || this.router.streams.some(({ video, maxVideo }) => video && maxVideo));
     playout.pacer.reserve = this.#findReserve(now);
+    const { clock } = this.#options.source;
+    const joinCaptureTime = this.#position.join.capture_time_us / 1000;
+    this.#lowestAudioAge ??= clock.measureAge(now, joinCaptureTime) + 2 * clock.roundTrip;
+    this.ladder.audioLag = clock.measureAge(now, Math.max(this.#audioEndCaptureTime, joinCaptureTime)) - this.#lowestAudioAge;
     playout.update(now);
     if (!playout.hasStarted) return;
     this.ladder.startPlayout();
@@ -464,6 +471,9 @@ export class Viewer implements RouterHost {
 
   #addAudio(now: number, span: AudioSpan): void {
     this.audioEnd = span.end;
+    this.#audioEndCaptureTime = span.captureTime + span.end - span.start;
+    const age = this.#options.source.clock.measureAge(now, span.captureTime);
+    this.#lowestAudioAge = Math.min(this.#lowestAudioAge ?? age, age);
     if (span.chunk) this.#audioAfter = span.chunk.nextPosition;
     if (span.chunk || span.index >= this.#firstAudio) this.#options.playout.addAudio(now, span);
     this.bufferedAudio = this.#options.playout.playableLength;

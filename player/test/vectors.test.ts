@@ -19,6 +19,7 @@ interface LadderStep {
   result?: boolean;
   constrained?: boolean;
   delegated?: boolean;
+  audio_lag?: number;
   reserve?: number;
   rendition: number;
 }
@@ -55,6 +56,7 @@ for (const vector of ladderVectors) {
     const ladder = new Ladder(vector.initial_bandwidth ?? 0, vector.max_bitrate);
     ladder.edgeAdapts = vector.edge_adapts ?? false;
     for (const step of vector.steps as LadderStep[]) {
+      ladder.audioLag = step.audio_lag ?? 0;
       const results = Array.from({ length: step.repeat ?? 1 }, (_, repetition) =>
         applyStep(ladder, step.at + 200 * repetition, step),
       );

@@ -43,9 +43,11 @@ const (
 	StepDownReserve     = 450 * time.Millisecond
 	edgeStepDownReserve = 150 * time.Millisecond
 
-	// An edge that sends too much for maxEdgeOverload does not see the link, as behind a proxy.
+	// An edge that sees the link keeps audio timely. One that sends too much for maxEdgeOverload,
+	// while audio is maxAudioLag later than it can be, does not see it, as behind a proxy.
 	// The ladder then decides for minOwnDuration, which doubles each time up to maxOwnDuration.
-	maxEdgeOverload = 600 * time.Millisecond
+	maxEdgeOverload = 200 * time.Millisecond
+	maxAudioLag     = 700 * time.Millisecond
 	minOwnDuration  = 15 * time.Second
 	maxOwnDuration  = 8 * time.Minute
 
@@ -93,6 +95,8 @@ type Ladder struct {
 	// unavailable, and returns to it. The caller passes each change to Follow. Browsers
 	// do not use this, since a request costs them no connection.
 	FollowsEdge bool
+	// AudioLag is how much later the next audio is than the earliest has been. The caller keeps it current.
+	AudioLag time.Duration
 
 	// edgeAdapts is true if the edge can select the rendition, which it does from delegationTime
 	// on. It has sent more than the link carries since overloadTime, unless that is never.
@@ -200,7 +204,8 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 		return
 	}
 	selected := l.selectRendition(l.throughput.estimate(slowSampleCount), upHeadroom)
-	if selected == AudioOnly {
+	// An edge corrects a join upward within a round trip, but a first part that is too large blocks a slow link.
+	if selected == AudioOnly || l.IsDelegated(now) && !hadVideo && float64(l.Bandwidth()) < constraintRatio*l.findTopBitrate() {
 		selected = l.Lowest()
 	}
 	if hadVideo {
@@ -369,7 +374,7 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 // returns false while the edge has time to do that.
 func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
 	if l.IsDelegated(now) {
-		if l.overloadTime == never {
+		if l.overloadTime == never || l.AudioLag < maxAudioLag {
 			l.overloadTime = now
 		}
 		if l.constrainedTime = now; now-l.overloadTime < maxEdgeOverload {

@@ -40,6 +40,7 @@ func runVectors[Step any](t *testing.T, path string, run func(*testing.T, vector
 // is the expected return value, and Rendition the expected rendition afterwards.
 type ladderStep struct {
 	At, Duration, Lag time.Duration
+	AudioLag          time.Duration `json:"audio_lag"`
 	Do                string
 	Renditions        []Rendition
 	Bytes, Repeat     int
@@ -58,6 +59,7 @@ func TestLadderVectors(t *testing.T) {
 		ladder.SetEdgeAdapts(vector.EdgeAdapts)
 		for _, step := range vector.Steps {
 			result := false
+			ladder.AudioLag = step.AudioLag * time.Millisecond
 			for repetition := range time.Duration(max(step.Repeat, 1)) {
 				now, duration := (step.At+200*repetition)*time.Millisecond, step.Duration*time.Millisecond
 				switch step.Do {

@@ -37,6 +37,8 @@ const (
 	// browser player. That adds no delay for a span that arrives in time, and at most lowBuffer for any other.
 	lowBuffer    = 150 * time.Millisecond
 	drainingRate = 0.5
+	// Playback does not catch up while video trails the audio, and less than minCatchUpVideo of it is left.
+	minCatchUpVideo = 350 * time.Millisecond
 	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
 	maxSlowdown = 40 * time.Millisecond
 	// minSkip is the smallest gain in delay that justifies a skip which ends above ladder.MaxDelay.
@@ -122,6 +124,11 @@ type Buffer struct {
 	// IsLive is set by the caller once the join's backlog has arrived and Pacer has
 	// a sample. The first audio waits for that, at most until joinDeadline.
 	IsLive bool
+	// StartsEarly is set by the caller if that backlog arrives slowly. Playback then starts
+	// within the budget as soon as it has video, and catches up as the rest arrives.
+	StartsEarly bool
+	// Playback does not start before StartTime.
+	StartTime time.Duration
 
 	output       Output
 	audio, video []Part
@@ -199,7 +206,7 @@ func (b *Buffer) FindPosition(now time.Duration) (Point, bool) {
 func (b *Buffer) findPoint() Point { return Point{b.audio[0].StartPoint().Generation, b.position} }
 
 // RestartJoin drops the video of a join that has not started to play, and waits for other video.
-func (b *Buffer) RestartJoin() { b.video, b.IsLive = b.video[:0], false }
+func (b *Buffer) RestartJoin() { b.video, b.IsLive, b.StartsEarly = b.video[:0], false, false }
 
 func (b *Buffer) observeArrival(now time.Duration) {
 	b.Advance(now)
@@ -277,13 +284,21 @@ func (b *Buffer) Advance(now time.Duration) {
 	}
 }
 
+// findEnd returns the position at which the audio runs out, or the video if that is playing and runs out first.
+func (b *Buffer) findEnd() time.Duration {
+	end := b.audio[len(b.audio)-1].EndPoint()
+	if count := len(b.video); count > 0 && end.Sub(b.video[count-1].EndPoint()) > 0 && b.video[count-1].EndPoint().Sub(b.findPoint()) > 0 {
+		return b.video[count-1].End
+	}
+	return end.Position
+}
+
 // slowDownIfOverdue plays at drainingRate from the time at which the next audio or video
 // was overdue and the buffer low, which postpones a stall. The next arrival ends that.
 func (b *Buffer) slowDownIfOverdue(now time.Duration) {
-	newest := &b.audio[len(b.audio)-1]
-	end, maxDelay := newest.End, b.maxDelay
-	if count := len(b.video); count > 0 && newest.EndPoint().Sub(b.video[count-1].EndPoint()) > 0 && b.video[count-1].EndPoint().Sub(b.findPoint()) > 0 {
-		end, maxDelay = b.video[count-1].End, ladder.MaxTarget // Video is not worth exceeding the budget.
+	newest, end, maxDelay := &b.audio[len(b.audio)-1], b.findEnd(), b.maxDelay
+	if end < newest.End {
+		maxDelay = ladder.MaxTarget // Video is not worth exceeding the budget.
 	}
 	overdue := max(newest.Captured+end-newest.Start+b.Pacer.OverdueAge(), b.arrivalTime, b.clock, b.toWallTime(end-lowBuffer))
 	position := b.position + time.Duration(float64(overdue-b.clock)*b.rate)
@@ -337,20 +352,41 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.beginPart(b.audio[0].Start)
 		return
 	}
+	if now < b.StartTime {
+		return
+	}
 	first, position := b.findTargetPosition(now)
 	if now < max(joinDeadline, b.waitingSince+minJoinWait) {
 		for ; len(b.video) > 0 && b.precedesVideo(first) && first+1 < len(b.audio); first++ {
 			position = b.audio[first+1].Start
 		}
-		// A link that needs a reserve would take long to deliver its backlog.
-		hasVideo := len(b.video) > 0 && b.video[len(b.video)-1].End-position >= minJoinVideo && !b.precedesVideo(first)
-		if !b.IsLive && (b.Pacer.Reserve == 0 || !hasVideo) || now-b.audio[first].Captured < b.Pacer.MinTarget() {
-			return
+		if !b.IsLive || now-b.audio[first].Captured < b.Pacer.MinTarget() {
+			if first, position = b.findEarlyStart(now); first < 0 {
+				return
+			}
 		}
 	}
 	b.audio = slices.Delete(b.audio, 0, first)
 	b.playing, b.started, b.clock = true, true, now
 	b.beginPart(position)
+}
+
+// findEarlyStart returns the latest point that has minJoinVideo after it, or an audioIndex of -1.
+func (b *Buffer) findEarlyStart(now time.Duration) (audioIndex int, position time.Duration) {
+	if !b.StartsEarly || b.IsLive || len(b.video) == 0 {
+		return -1, 0
+	}
+	point, audioEnd := b.video[len(b.video)-1].EndPoint(), b.audio[len(b.audio)-1].EndPoint()
+	if audioEnd.Sub(point) < 0 {
+		point = audioEnd
+	}
+	point.Position -= minJoinVideo
+	audioIndex = slices.IndexFunc(b.audio, func(audio Part) bool { return audio.EndPoint().Sub(point) > 0 })
+	audio := &b.audio[audioIndex]
+	if point.Sub(audio.StartPoint()) < 0 || point.Sub(b.video[0].StartPoint()) < 0 || now-audio.Captured-(point.Position-audio.Start) > ladder.MaxTarget-maxSlowdown {
+		return -1, 0
+	}
+	return audioIndex, point.Position
 }
 
 // precedesVideo reports whether most of audio[index] is before the buffered video, which must not be empty.
@@ -395,6 +431,9 @@ func (b *Buffer) beginPart(position time.Duration) {
 	b.isLate = b.isLate && b.delay > b.maxDelay
 	if b.rate = b.Pacer.UpdateRate(b.delay); !b.isLate && b.delay > b.maxDelay-maxSlowdown {
 		b.rate = max(b.rate, 1)
+	}
+	if end := b.findEnd(); end < b.audio[len(b.audio)-1].End-ladder.PartDuration && end-b.position < minCatchUpVideo {
+		b.rate = min(b.rate, 1)
 	}
 }
 
