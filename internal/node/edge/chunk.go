@@ -33,10 +33,14 @@ func newChunk(header push.Chunk, frames []media.Frame, timescale uint32) *chunk 
 	start := media.TicksToDuration(first.DecodeTime, timescale)
 	header.CaptureTime = header.CaptureTime.Add(start - header.Start)
 	header.Keyframe, header.Start, header.Duration = first.Keyframe, start, media.TicksToDuration(last.DecodeTime+last.Duration, timescale)-start
-	header.Data = fmp4.AppendPart(nil, header.Index, frames)
-	result := &chunk{Chunk: header, message: header.AppendTo(nil), timescale: timescale}
-	result.Data = result.message[len(result.message)-len(header.Data):]
-	return result
+	// The fragment is written once, after room for the message's header, whose size depends on it.
+	var room [push.MaxChunkHeaderSize]byte
+	buffer := fmp4.AppendPart(room[:], header.Index, frames)
+	header.Data = buffer[len(room):]
+	encoded := header.AppendHeader(room[:0])
+	message := buffer[len(room)-len(encoded):]
+	copy(message, encoded)
+	return &chunk{Chunk: header, message: message, timescale: timescale}
 }
 
 func (c *chunk) endFrame() uint64 { return c.FirstFrame + c.FrameCount }

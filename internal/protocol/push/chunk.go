@@ -41,8 +41,14 @@ func (c Chunk) NextPosition() FramePosition {
 }
 
 // AppendTo implements Message.
-func (c Chunk) AppendTo(buffer []byte) []byte {
-	fields := wire.AppendBool(append(make([]byte, 0, 96), byte(c.Track)), c.Keyframe)
+func (c Chunk) AppendTo(buffer []byte) []byte { return append(c.AppendHeader(buffer), c.Data...) }
+
+// MaxChunkHeaderSize is the most that AppendHeader appends: three bytes and nine varints.
+const MaxChunkHeaderSize = 3 + 9*binary.MaxVarintLen64
+
+// AppendHeader appends the message without c.Data, which must follow.
+func (c Chunk) AppendHeader(buffer []byte) []byte {
+	fields := wire.AppendBool(append(make([]byte, 0, MaxChunkHeaderSize), byte(c.Track)), c.Keyframe)
 	for _, value := range [...]uint64{c.Index, c.DiscontinuitySequence, c.Session, c.FirstFrame, c.FrameCount} {
 		fields = binary.AppendUvarint(fields, value)
 	}
@@ -50,7 +56,7 @@ func (c Chunk) AppendTo(buffer []byte) []byte {
 		fields = binary.AppendVarint(fields, value)
 	}
 	buffer = binary.AppendUvarint(append(buffer, byte(TypeChunk)), uint64(len(fields)+len(c.Data)))
-	return append(append(buffer, fields...), c.Data...)
+	return append(buffer, fields...)
 }
 
 // DecodeChunk decodes the body of a message of TypeChunk. The result aliases body.
