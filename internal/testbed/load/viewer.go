@@ -111,6 +111,9 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 		TLSConfig: g.tlsConfig, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
 		MaxBitrate: int(1000 * v.cohort.MaxKbps), MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
 	}
+	if v.cohort.WholeParts {
+		options.Trace.OnChunk = nil
+	}
 	viewing, cancel := context.WithDeadline(ctx, g.start.Add(session.End))
 	defer cancel()
 	trace.emit(history.Event{Kind: history.KindJoin, Time: trace.joined, Session: described})

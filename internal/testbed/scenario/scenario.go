@@ -149,6 +149,8 @@ type Cohort struct {
 	Protocol Protocol `json:"protocol"`
 	// TLS selects the edges' https URLs.
 	TLS bool `json:"tls"`
+	// WholeParts makes push viewers request no chunks.
+	WholeParts bool `json:"whole_parts,omitempty"`
 	// Count viewers arrive over Ramp and stay until End. Each switches to
 	// another channel when its session ends.
 	Count int           `json:"count"`
