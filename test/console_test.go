@@ -171,6 +171,8 @@ func runSale(t *testing.T, tab *browser, running *launcher.Cluster) {
 	tab.waitForCondition("document.querySelectorAll('[data-channel]').length === 1 && $('[data-channel=demo-1-sale] .state.live')")
 	tab.run(chromedp.Reload())
 	tab.waitForCondition("document.querySelectorAll('[data-channel]').length === 1 && $('#channel-title')?.textContent.includes('demo-1-sale')")
+	tab.confirm("[name=release]", "Show before saving?")
+	tab.waitForElement("[name=release][aria-pressed=true]")
 	tab.confirm("[name=end]", "End demo-1-sale?")
 	require.Error(t, publisher.waitForRefusal(t))
 	tab.waitForElement("[data-channel=demo-1-sale] .state.ended")

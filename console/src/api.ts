@@ -66,6 +66,7 @@ export interface Channel {
   private: boolean;
   ended: boolean;
   budget_ms: number;
+  release: "saved" | "immediate";
   replicas: string[];
   rtmp_urls: string[];
   publish_url?: string;

@@ -88,6 +88,7 @@ interface ActionsProps {
 export function ChannelActions(props: ActionsProps): JSX.Element {
   const { channel } = props;
   const path = `/v1/channels/${channel.id}`;
+  const isImmediate = channel.release === "immediate";
   const deleteChannel = async (): Promise<void> => {
     await callApi(path, "DELETE");
     keyResponses.delete(channel.id);
@@ -101,6 +102,17 @@ export function ChannelActions(props: ActionsProps): JSX.Element {
           name="recording"
           label="Recording"
           renderDialog={(close) => <RecordingDialog {...props} onClose={close} />}
+        />
+        <ActionButton
+          name="release"
+          label="Show before saving"
+          isPressed={isImmediate}
+          warning={
+            isImmediate
+              ? undefined
+              : "Viewers get frames sooner. If the origin's site and the host fail together, the recording can lack the last of them."
+          }
+          run={() => callApi(path, "PATCH", { release: isImmediate ? "saved" : "immediate" })}
         />
         <ActionButton
           name="end"

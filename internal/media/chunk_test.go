@@ -29,6 +29,13 @@ func TestEveryChunkAndNoticeRoundTrips(t *testing.T) {
 		require.Equal(t, notice, ReadChunkNotice(&reader))
 		require.NoError(t, reader.Err())
 		require.Zero(t, reader.Len())
+
+		source := &SourceChunk{Chunk: *chunk, Config: drawConfig(t, chunk.Track), Discontinuity: draw[uint32](t)}
+		source.Times = drawList(t, 1, MaxChunkFrames, func() SourceTimes { return SourceTimes{drawDuration(t), drawDuration(t), drawDuration(t)} })
+		source.FrameCount = len(source.Times)
+		decoded, err := DecodeSourceChunk(source.Encode())
+		require.NoError(t, err)
+		require.Equal(t, source, decoded)
 	})
 }
 

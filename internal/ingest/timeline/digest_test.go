@@ -48,6 +48,23 @@ func TestNextOriginBuildsNoOtherContentForADeterminedSlot(t *testing.T) {
 	}
 }
 
+func TestPartThatTheHostResendsOnlyPartlyIsSavedInTheBacklog(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 2*time.Second), generateVideo(30, 30, 0, 2*time.Second))
+	s.advance(s.now + testSaveDelay)
+	// Only the lost origin has this part, and the host has an acknowledgement for all its frames but the last.
+	record := s.records[5]
+	key, frames := media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index}, FindPartFrames(record, media.TrackVideo0)
+	delete(s.payloads, key)
+	delete(s.saved, key)
+	resent := s.sent[key.Track][frames.First+uint64(frames.Count)-1]
+	resent.outcome, s.sentInOrder = nil, append([]*hostFrame{resent}, s.sentInOrder...)
+	s.failOver()
+	s.advance(s.now + 3*expiryInterval)
+	require.NotNil(t, resent.outcome)
+	require.True(t, resent.outcome.Saved && resent.outcome.IsBacklog)
+}
+
 func TestDataThatContradictsItsChecksumIsNotSaved(t *testing.T) {
 	s, video := newSimulation(t), generateVideo(30, 30, 0, time.Second)
 	video[0].dataDelay = 1200 * time.Millisecond

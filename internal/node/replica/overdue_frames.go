@@ -14,6 +14,8 @@ import (
 
 const (
 	overdueInterval = 500 * time.Millisecond
+	// maxOverdueInterval is reached by a stream that has had no origin for four times as long.
+	maxOverdueInterval = 4 * time.Second
 	// maxOverdueStreams limits the streams whose overdue chunks are handled at the same time.
 	maxOverdueStreams = 64
 	// maxSettlingEntries is the number of entries after a chunk's Index that can name its frames.
@@ -44,8 +46,12 @@ func (s *Service) saveOverdueFrames(ctx context.Context) {
 			isRunning[stream] = true
 			workers.Go(func() {
 				slots <- struct{}{}
-				s.saveOverdueChunks(ctx, stream)
+				age := s.saveOverdueChunks(ctx, stream)
 				<-slots
+				select {
+				case <-time.After(min(age/4, maxOverdueInterval)):
+				case <-ctx.Done():
+				}
 				s.submit(func() { delete(isRunning, stream) })
 			})
 		}
@@ -58,16 +64,26 @@ func (s *Service) listOverdueChunks(stream replication.StreamID) []*media.Source
 	return s.streaming.ListOverdueChunks(stream)
 }
 
-func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) {
+// saveOverdueChunks returns the age of a chunk that it has offered to the origin, or 0.
+func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) (age time.Duration) {
 	s.settleFromLog(stream, s.listOverdueChunks(stream))
+	now := s.env.Transport.Now()
+	// The parts of such a chunk may have been saved and deleted, and a backlog record would keep its frames beyond retention.
+	s.settleChunks(stream, slices.DeleteFunc(s.listOverdueChunks(stream), func(chunk *media.SourceChunk) bool {
+		return now.Sub(chunk.CaptureTime) < s.env.Config.Retention
+	}))
 	chunks := s.listOverdueChunks(stream)
 	if len(chunks) == 0 || s.saveFrames == nil || ctx.Err() != nil {
-		return
+		return 0
 	}
-	settled := s.saveFrames(ctx, chunks)
+	s.settleChunks(stream, s.saveFrames(ctx, chunks))
+	return now.Sub(chunks[len(chunks)-1].CaptureTime)
+}
+
+func (s *Service) settleChunks(stream replication.StreamID, chunks []*media.SourceChunk) {
 	s.lock()
 	defer s.unlock()
-	for _, chunk := range settled {
+	for _, chunk := range chunks {
 		s.streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
 	}
 }

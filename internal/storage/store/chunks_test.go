@@ -1,0 +1,51 @@
+package store
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s *runningStore) commitChunk(sequence uint64) {
+	require.True(s.test, s.EnqueueChunk(sequence, bytes.Repeat([]byte{byte(sequence)}, 5000)))
+	require.EqualValues(s.test, sequence, (<-s.flushed).Time)
+}
+
+func (s *runningStore) listChunks() (sequences []uint64) {
+	require.NoError(s.test, s.ReplayChunks(func(sequence uint64, encoded []byte) error {
+		require.Equal(s.test, bytes.Repeat([]byte{byte(sequence)}, 5000), encoded)
+		sequences = append(sequences, sequence)
+		return nil
+	}))
+	return sequences
+}
+
+func TestChunksOutliveARestartUntilTheyExpire(t *testing.T) {
+	options := buildOptions(t.TempDir())
+	first := startStore(t, options)
+	for sequence := range uint64(3) {
+		first.commitChunk(sequence + 1)
+	}
+	first.stop()
+	// A power loss tears the last commit.
+	editFile(t, findFile(t, options.Directory, "chunks-*.log"), func(content []byte) []byte { return content[:bytes.LastIndexByte(content, 3)-100] })
+
+	second := startStore(t, options)
+	require.Empty(t, second.restored, "replication gets no chunk")
+	require.Equal(t, []uint64{1, 2}, second.listChunks())
+	require.NoError(t, second.ExpireChunks(2))
+	require.Equal(t, []uint64{1, 2}, second.listChunks())
+	require.NoError(t, second.ExpireChunks(3))
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "chunks-*"))
+	require.NoError(t, err)
+	require.Empty(t, paths)
+	require.Zero(t, second.GetHealth().UsedBytes)
+}
+
+func TestFullDiskRefusesChunks(t *testing.T) {
+	s := startStore(t, buildOptions(t.TempDir()))
+	s.SetFault(Fault{Full: true})
+	require.False(t, s.EnqueueChunk(1, []byte{1}))
+}

@@ -1,0 +1,97 @@
+package streaming
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport/link"
+	"github.com/sobel-market/livedge/internal/protocol/wire"
+	"github.com/sobel-market/livedge/internal/storage/replication"
+	"github.com/sobel-market/livedge/internal/testbed/property"
+)
+
+// test/frames runs the Machine with the real cutter and replication. These tests cover its messages.
+
+func draw[T any](t *rapid.T) T { return rapid.Make[T]().Draw(t, "value") }
+
+func drawTrack(t *rapid.T) media.Track { return draw[media.Track](t) % media.Track(media.TrackCount) }
+
+// environment is the Effects and Replication of a node with one peer.
+type environment struct {
+	sent   []link.Message
+	demand map[replication.StreamID]media.TrackSet
+}
+
+func (e *environment) Send(_ string, message link.Message) { e.sent = append(e.sent, message) }
+func (*environment) Now() time.Time                        { return time.Time{} }
+func (*environment) Write(uint64, []byte) bool             { return true }
+func (*environment) Deliver(string, []byte, []byte)        {}
+func (*environment) OnChunk(*media.Chunk)                  {}
+func (*environment) OnChunksSaved(*media.ChunkNotice)      {}
+func (*environment) HasStreamingCapacity(string) bool      { return true }
+
+func (e *environment) OnDemand(id replication.StreamID, tracks media.TrackSet) { e.demand[id] = tracks }
+
+func (*environment) AdmitsChunks(replication.StreamID, string, uint64) bool { return true }
+
+func (*environment) ListStreamingPeers(names []string, _ replication.StreamID) []string {
+	return append(names, "peer")
+}
+
+func newTestMachine() (*Machine, *environment) {
+	env := &environment{demand: map[replication.StreamID]media.TrackSet{}}
+	return NewMachine(env, env), env
+}
+
+func TestEveryReferenceRoundTrips(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		sent := &reference{
+			key: media.PartKey{Channel: draw[string](t), Track: drawTrack(t), Index: draw[uint64](t)}, epoch: draw[uint64](t), session: draw[uint64](t),
+			hash: draw[uint64](t), header: append(draw[[]byte](t), 1), head: draw[[]byte](t), from: "peer", trackEntry: media.TrackEntry{
+				Track: drawTrack(t), FirstFrame: draw[uint64](t), FrameCount: rapid.IntRange(0, math.MaxInt32).Draw(t, "count"), StartTicks: draw[int64](t), DurationTicks: draw[int64](t),
+			},
+		}
+		reader := wire.NewReader(sent.appendHeader(nil)[1:])
+		require.Equal(t, sent, readReference(&reader, "peer", sent.head))
+		require.NoError(t, reader.Err())
+	})
+}
+
+func TestEveryLeaseReachesThePeerAndExpires(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		sender, senderEnv := newTestMachine()
+		receiver, receiverEnv := newTestMachine()
+		id, tracks := draw[replication.StreamID](t), max(draw[media.TrackSet](t), 1)
+		sender.SetDemand(id, tracks)
+		sender.Flush()
+		require.NoError(t, receiver.Receive("peer", senderEnv.sent[0].Header, nil))
+		require.Equal(t, map[replication.StreamID]media.TrackSet{id: tracks}, receiverEnv.demand)
+		receiver.Tick(leaseDuration)
+		require.Zero(t, receiver.ListStreamedTracks(id))
+		require.Empty(t, receiver.streams)
+	})
+}
+
+func TestOriginSendsNoChunkWithoutALease(t *testing.T) {
+	machine, env := newTestMachine()
+	machine.SetDemand(replication.StreamID{Channel: "show"}, ^media.TrackSet(0))
+	machine.AppendChunks([]*media.SourceChunk{{Chunk: media.Chunk{Channel: "show", Track: media.TrackAudio, FrameCount: 1}}}, 0)
+	require.Empty(t, env.sent)
+}
+
+func FuzzReceive(f *testing.F) {
+	chunk := &media.SourceChunk{Chunk: media.Chunk{Track: media.TrackAudio, FrameCount: 1, Timescale: 1, Payload: []byte{1}}, Times: make([]media.SourceTimes, 1)}
+	f.Add(chunkHeader, chunk.Encode())
+	f.Add((&reference{}).appendHeader(nil), []byte{})
+	f.Add((&media.ChunkNotice{}).AppendTo([]byte{typeFlushed}), []byte{})
+	f.Fuzz(func(_ *testing.T, header, payload []byte) {
+		machine, _ := newTestMachine()
+		_ = machine.Receive("peer", header, payload)
+		machine.Tick(time.Minute)
+	})
+}
