@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,7 +20,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // epochWriter discards its input once current has left epoch.
@@ -46,7 +49,10 @@ func startForwarder(t *testing.T, destination string, dial emulator.DialFunc) (a
 	var epoch atomic.Int64
 	copyData := func(to, from net.Conn) {
 		context.AfterFunc(t.Context(), func() { _ = from.Close() })
-		_, _ = io.Copy(epochWriter{to, epoch.Load(), &epoch}, from) // It ends with the connection.
+		writer := epochWriter{to, epoch.Load(), &epoch}
+		if _, _ = io.Copy(writer, from); writer.epoch == epoch.Load() {
+			_ = to.Close()
+		}
 	}
 	go func() {
 		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
@@ -93,21 +99,42 @@ func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testi
 	tab.waitForVideo(time.Now(), 30)
 }
 
+// startTLSProxy returns the address of a proxy for the edge at edgeURL that terminates TLS and HTTP/2.
+func startTLSProxy(t *testing.T, edgeURL string) string {
+	target, err := url.Parse(edgeURL)
+	require.NoError(t, err)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	forward.ErrorLog = log.New(io.Discard, "", 0)
+	proxy := httptest.NewUnstartedServer(forward)
+	proxy.EnableHTTP2, proxy.Config.ErrorLog = true, forward.ErrorLog
+	proxy.StartTLS()
+	t.Cleanup(func() { proxy.CloseClientConnections(); proxy.Close() })
+	return proxy.Listener.Addr().String()
+}
+
 func TestDistantPlayerKeepsAudioOverHTTPSWhenItsLinkSlows(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		running, channel := startSingleSite(t)
-		startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = []int{2_500_000} })
-		setRate := func(mbps float64) string {
-			forward, err := emulator.Client{URL: running.EmulatorURL}.SetForward(t.Context(), emulator.Forward{
-				ID: "https", Destination: strings.TrimPrefix(running.InSite("west-1")[0].HTTPSURL, "https://"),
-				Profile: emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(200 * time.Millisecond), Mbps: mbps}},
+	running, channel := startSingleSite(t)
+	startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = []int{2_500_000} })
+	edge := running.InSite("west-1")[0]
+	addresses := map[string]string{
+		"http": strings.TrimPrefix(edge.HTTPURL, "http://"), "https": strings.TrimPrefix(edge.HTTPSURL, "https://"), "proxy": startTLSProxy(t, edge.HTTPURL),
+	}
+	for _, path := range chooseLength([]string{"https", "proxy"}, []string{"http", "https", "proxy"}) {
+		for _, roundTrip := range chooseLength([]time.Duration{400}, []time.Duration{40, 100, 150, 400}) {
+			t.Run(fmt.Sprintf("%s at %d ms", path, roundTrip), func(t *testing.T) {
+				conditions := emulator.Conditions{Delay: emulator.Duration(roundTrip * time.Millisecond / 2), Mbps: 20}
+				lastMile := emulator.NewLastMile(emulator.Profile{Conditions: conditions})
+				address, _ := startForwarder(t, addresses[path], lastMile.DialContext)
+				scheme := map[bool]string{false: "https://", true: "http://"}[path == "http"]
+				tab := startBrowser(t, chromedp.IgnoreCertErrors)
+				tab.openWatchPage(scheme+address, *watchQuery)
+				time.Sleep(chooseLength(0, 5*time.Second))
+				conditions.Mbps = 0.15
+				lastMile.SetProfile(emulator.Profile{Conditions: conditions})
+				recording := tab.observe(chooseLength(5*time.Second, 10*time.Second))
+				t.Logf("silences %.0f ms; %v", recording.Silences, recording.States)
+				assert.Less(t, recording.findLongestSilence(), 2000.0)
 			})
-			require.NoError(t, err)
-			return "https://" + forward.Address
 		}
-		tab := startBrowser(t, chromedp.IgnoreCertErrors)
-		tab.openWatchPage(setRate(20), "")
-		setRate(0.15)
-		assert.Less(t, tab.observe(5*time.Second).findLongestSilence(), 2000.0)
-	})
+	}
 }

@@ -1,7 +1,6 @@
 // A browser sends every request to an edge over one HTTP/2 connection, also for 20 s after that has died silently. A push
 // stream can leave it for a WebSocket. Other requests have a second connection, without credentials, if the edge has the
 // page's origin. Times are in ms.
-import { fetchOverWebSocket } from "./websocket.js";
 
 /** How long the current connection has to answer, besides a round trip, before the other is tried. */
 const RESPONSE_TIMEOUT = 300;
@@ -11,29 +10,16 @@ const CHECK_TIMEOUT = 2000;
 /** Selects the connection. Like that, it is shared by all players of the page. */
 let credentials: RequestCredentials = "same-origin";
 
-/** The origins whose current connection has been silent and has answered no request since, and those that refuse WebSockets. */
+/** The origins whose current connection has been silent and has answered no request since. */
 const blockedOrigins = new Set<string>();
-const originsWithoutWebSocket = new Set<string>();
 
 /** Records that responses from edgeUrl do not arrive, because the connection is dead or has a long queue. */
 export function markConnectionBlocked(edgeUrl: string): void {
   if (edgeUrl.startsWith("https:")) blockedOrigins.add(new URL(edgeUrl).origin);
 }
 
-/** Requests the push stream at url, over a WebSocket if the current connection is blocked. fetchResponse is the ordinary request. */
-export async function openPushResponse(
-  url: string,
-  signal: AbortSignal,
-  fetchResponse: () => Promise<Response>,
-): Promise<Response> {
-  const { origin } = new URL(url, globalThis.location?.href);
-  if (!blockedOrigins.has(origin) || originsWithoutWebSocket.has(origin)) return fetchResponse();
-  return fetchOverWebSocket(url, signal).catch(async () => {
-    // A WebSocket hides the status of a refusal. An error status or a network error may have been its cause too.
-    const response = await fetchResponse();
-    originsWithoutWebSocket.add(origin);
-    return response;
-  });
+export function isConnectionBlocked(edgeUrl: string): boolean {
+  return edgeUrl.startsWith("https:") && blockedOrigins.has(new URL(edgeUrl).origin);
 }
 
 /** Fetches url over the current connection. */

@@ -5,12 +5,13 @@ import { EventRecovery } from "./event-recovery.js";
 import { addJitter } from "./failover.js";
 import { isSupported, Playout } from "./playout.js";
 import { type Preload, PreloadSet, type Viewing } from "./preload.js";
-import { type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
+import { formatChannelUrl, type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
 import { type ChannelSource, explainJoinError, fetchEventPage, joinChannel, type LiveSession, sleep } from "./session.js";
 import { SiteReturn } from "./site-return.js";
 import { StatusError } from "./stream.js";
 import { type Protocol, Viewer } from "./viewer.js";
+import { prepareWebSocket } from "./websocket.js";
 
 export type { Protocol, TimedEvent };
 export { isSupported };
@@ -213,6 +214,8 @@ export class Player {
       const joinTime = performance.now();
       let viewing = await preload?.take();
       preload = undefined;
+      if (!viewing && this.#options.protocol !== "hls")
+        prepareWebSocket(`${formatChannelUrl(this.#edgeUrls[0] ?? "", source.channel, source.token)}push`);
       const session =
         viewing?.session ??
         (await joinChannel(source, this.#edgeUrls, this.#formatJoinQuery(source.channel, isReconnect), onWaiting));

@@ -63,6 +63,8 @@ export class Playout {
   isLive = false;
   /** Set by the caller while it knows that the next video span is not coming. */
   isVideoInterrupted = false;
+  /** Set by the caller: the first playback does not start before this time. */
+  startTime = 0;
   /** True from the first play until a stall, and again after it. */
   isPlaying = false;
   hasStarted = false;
@@ -391,6 +393,7 @@ export class Playout {
       // A link that needs a reserve would take long to deliver its backlog.
       const hasVideo = (video.at(-1)?.end ?? -Infinity) - Math.max(position, first) >= MIN_JOIN_VIDEO;
       const isReady =
+        now >= this.startTime &&
         (this.isLive || (this.pacer.reserve > 0 && hasVideo)) &&
         this.#findTargetPosition(now, newest, this.pacer.minTarget) > first;
       if (!isReady && now < Math.max(this.#joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;

@@ -1,4 +1,4 @@
-import { openPushResponse } from "./connection.js";
+import { isConnectionBlocked } from "./connection.js";
 import { readTimescale, readTiming } from "./fmp4.js";
 import {
   CAUSE_KEYFRAME,
@@ -16,15 +16,17 @@ import {
   VIDEO_TIMESCALE,
 } from "./protocol.js";
 import { EMPTY_INIT, fetchOk, NO_TRANSFER, StatusError, type Stream, type StreamSink } from "./stream.js";
+import { fetchOverWebSocket, offersWebSocket } from "./websocket.js";
 
 const NO_FRAMES = { start: 0, end: 0, keyframe: false, offset: 0, frames: [] };
 
-function formatQuery({ hasAudio, video, maxVideo, start }: Stream): string {
+function formatQuery({ hasAudio, video, maxVideo, isWhole, start }: Stream): string {
   const tracks = [hasAudio && "audio", video && TRACK_NAMES[video]].filter(Boolean);
   const parameters = [
-    `tracks=${tracks}&chunks=1&from=${start.from}`,
+    `tracks=${tracks}&from=${start.from}`,
+    !isWhole && "chunks=1",
     hasAudio && "fallback=silence",
-    hasAudio && start.audioAfter && `audio_after=${start.audioAfter}`,
+    hasAudio && !isWhole && start.audioAfter && `audio_after=${start.audioAfter}`,
     video && `video_from=${start.videoFrom}`,
     video && start.alignToKeyframe && "align=keyframe",
     video && start.videoAfter && `video_after=${start.videoAfter}`,
@@ -33,6 +35,18 @@ function formatQuery({ hasAudio, video, maxVideo, start }: Stream): string {
     start.maxBacklog && `max_backlog=${start.maxBacklog}`,
   ];
   return parameters.filter(Boolean).join("&");
+}
+
+/** Video has a connection of its own. Audio alone has the page's, which needs no handshake, unless that is blocked. */
+function requestPush(stream: Stream, cmcdQuery: string): Promise<Response> {
+  const [url, { signal }] = [`${stream.channelUrl}push`, stream.controller];
+  const query = `${formatTlsQuery(url)}${formatQuery(stream)}&${cmcdQuery}`;
+  const fetchResponse = () => {
+    stream.hasOwnConnection = false;
+    return fetchOk(`${url}?${query}`, signal);
+  };
+  stream.hasOwnConnection = offersWebSocket(url) && (stream.video > 0 || stream.maxVideo > 0 || isConnectionBlocked(url));
+  return stream.hasOwnConnection ? fetchOverWebSocket(url, query, signal, fetchResponse) : fetchResponse();
 }
 
 /** Reads a push response until it ends. The end of the show is a StatusError of 410. */
@@ -105,8 +119,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   };
 
   const decoder = new PushDecoder(() => meter.begin());
-  const url = `${stream.channelUrl}push?${formatTlsQuery(stream.channelUrl)}${formatQuery(stream)}&${cmcdQuery}`;
-  const response = await openPushResponse(url, controller.signal, () => fetchOk(url, controller.signal));
+  const response = await requestPush(stream, cmcdQuery);
   await meter.readBody(response, (bytes) => {
     for (const message of decoder.decode(bytes)) {
       controller.signal.throwIfAborted();

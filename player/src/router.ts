@@ -17,18 +17,16 @@ const BLOCKED_AUDIO_TIMEOUT = 600;
 const CANCELLED_VIDEO_MEMORY = 2000;
 /** Separates a reset from the requests before and after it, any of which would prevent it. */
 const RESET_MARGIN = 50;
-/** A replacement whose audio trails by more, as without chunks, would empty the buffer. */
-const MAX_REPLACEMENT_LAG = 100;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
 
-export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo">;
+export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo" | "isWhole">;
 
 /** What the router reads from, and asks of, the viewer. */
 export interface RouterHost {
   readonly nextAudio: number;
-  /** The end of the audio that has arrived, on the timeline. */
-  readonly audioEnd: number;
+  /** The position on the timeline that the audio of a stream must have reached before it is the only one. */
+  readonly timelyAudioEnd: number;
   readonly nextVideo: number;
   readonly videoTrack: number;
   /** When the last part of videoTrack arrived that was not a fallback. */
@@ -76,7 +74,8 @@ export class Router {
     this.streams = this.streams.filter((stream) => !closed.includes(stream));
     for (const stream of closed) {
       stream.controller.abort();
-      if (stream.video && stream.state) this.#cancelledVideo = { url: stream.edge.url, time: performance.now() };
+      if (stream.video && stream.state && !stream.hasOwnConnection)
+        this.#cancelledVideo = { url: stream.edge.url, time: performance.now() };
     }
   }
 
@@ -98,7 +97,7 @@ export class Router {
 
   /** Closes the streams at url, whose connection the page has left. */
   abandonConnection(url: string): void {
-    this.closeStreams(({ edge }) => edge.url === url);
+    this.closeStreams(({ edge, hasOwnConnection }) => edge.url === url && !hasOwnConnection);
     this.#cancelledVideo = undefined;
   }
 
@@ -120,6 +119,7 @@ export class Router {
       stream.hasAudio === tracks.hasAudio &&
       stream.video === tracks.video &&
       stream.maxVideo === tracks.maxVideo &&
+      !stream.isWhole === !tracks.isWhole &&
       stream.edge.url === this.edge.url;
     for (const stream of this.streams) {
       if (stream.role === "active" && !required.some((tracks) => carries(stream, tracks)))
@@ -142,8 +142,7 @@ export class Router {
         this.#open(now, this.edge, { hasAudio: false, video: interimVideo, maxVideo: 0 }, "retired").isInterim = true;
       stream ??= this.#open(now, this.edge, tracks, "active");
       stream.role = "active";
-      hasAudio ||=
-        tracks.hasAudio && stream.nextAudio >= host.nextAudio && stream.audioEnd >= host.audioEnd - MAX_REPLACEMENT_LAG;
+      hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.nextAudio && stream.audioEnd >= host.timelyAudioEnd;
       hasVideo ||= tracks.video > 0 && tracks.video === host.videoTrack && stream.nextVideo >= host.nextVideo;
     }
     this.closeStreams((stream) => {

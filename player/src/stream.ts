@@ -146,7 +146,9 @@ export interface Stream {
   video: number;
   /** The highest video track that the edge may select, or 0 if it selects none. */
   readonly maxVideo: number;
-  /** True once the edge has selected one. */
+  /** Requests whole parts, and no chunks. */
+  readonly isWhole?: boolean;
+  /** True once the edge has selected a video track. */
   hasSwitch?: boolean;
   readonly start: StreamStart;
   readonly meter: TransferMeter;
@@ -155,6 +157,8 @@ export interface Stream {
   role: "active" | "hedge" | "retired";
   roleTime: number;
   audioTime: number;
+  /** True while the stream has a WebSocket. */
+  hasOwnConnection?: boolean;
   /** The last state that the edge sent. */
   state?: EdgeState;
   /** Since when a hedge is ahead of the serving edge, whether it opened during a backoff, and whether its first playlist had a new part. */

@@ -45,6 +45,7 @@ import {
 } from "./stream.js";
 import { VideoCursor } from "./video-cursor.js";
 import { VideoPosition } from "./video-position.js";
+import { fetchOverWebSocket, offersWebSocket } from "./websocket.js";
 
 /** The wait before a part or a chunk that shows that it is not part of a backlog. */
 const MIN_LIVE_IDLE = 30;
@@ -57,8 +58,12 @@ const JOIN_AUDIO_PARTS = 5;
 const OUTAGE_BACKLOG = 500;
 /** With two round trips, this limits the share of a slow link that a probe takes from audio. */
 const PROBE_TIMEOUT = 330;
-/** Over HTTP/2 the rest of a cancelled probe still arrives, before the audio. This lets the audio catch up. */
+/** With TLS a probe costs a handshake, or else its rest arrives before the audio. This lets the audio catch up. */
 const FAILED_PROBE_INTERVAL = 3000;
+/** A replacement whose audio trails by more, as without chunks, needs a buffer that covers the wait for a part. */
+const MAX_REPLACEMENT_LAG = 100;
+const PART_BUFFER = PART_DURATION + 30;
+const SWITCH_MARGIN = 25;
 const SPARE_HEADROOM = 1.5;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
@@ -94,7 +99,6 @@ export class Viewer implements RouterHost {
   receivedBytes = 0;
   readTime = 0;
   nextAudio: number;
-  audioEnd = -Infinity;
   videoTime = 0;
   audioTime: number;
   timelyAudioTime: number;
@@ -122,6 +126,8 @@ export class Viewer implements RouterHost {
   /** The newest audio part, and the value of audio_after. */
   #lastAudio: AudioSpan | undefined;
   #audioAfter = "";
+  /** The end of the audio that has arrived, on the timeline. */
+  #audioEnd = -Infinity;
   #hasLiveChunks = false;
   #sessionTime = 0;
   /** When the first session arrived during the latest silence of all streams. */
@@ -164,6 +170,11 @@ export class Viewer implements RouterHost {
 
   get nextVideo(): number {
     return this.#cursor.nextIndex;
+  }
+
+  get timelyAudioEnd(): number {
+    const { playout } = this.#options;
+    return this.#audioEnd - Math.max(MAX_REPLACEMENT_LAG, playout.isPlaying ? playout.playableLength - PART_BUFFER : Infinity);
   }
 
   get declaredVideo(): number {
@@ -229,12 +240,24 @@ export class Viewer implements RouterHost {
     const video = this.router.isInOutage ? 0 : this.#selectedVideo;
     if (this.ladder.isDelegated(now) && !this.router.isInOutage && !this.isPreloading)
       return [{ hasAudio: true, video, maxVideo: TRACK_VIDEO_0 + this.ladder.highest }];
-    const isCombined = !video || this.protocol === "push-single" || (this.isPreloading && this.protocol === "push");
+    if (!video) return [{ hasAudio: true, video, maxVideo: 0, isWhole: this.#needsWholeAudio() }];
+    const isCombined = this.protocol === "push-single" || (this.isPreloading && this.protocol === "push");
     if (isCombined) return [{ hasAudio: true, video, maxVideo: 0 }];
     return [
       { hasAudio: false, video, maxVideo: 0 },
       { hasAudio: true, video: 0, maxVideo: 0 },
     ];
+  }
+
+  /** On a link that is too slow for video, the headers of chunks would add half of the bitrate, and their single packets measure nothing. */
+  #needsWholeAudio(): boolean {
+    const { playout } = this.#options;
+    if (this.#selectedVideo || this.declaredVideo === 0 || this.#audioAfter === "" || this.protocol === "hls") return false;
+    return (
+      !playout.isPlaying ||
+      playout.playableLength >= PART_BUFFER + MAX_REPLACEMENT_LAG ||
+      this.router.streams.some(({ isWhole }) => isWhole)
+    );
   }
 
   /** Returns the buffer for the longest pause that the viewer foresees. */
@@ -391,7 +414,8 @@ export class Viewer implements RouterHost {
         if (events.observeEntries(performance.now(), last, listed)) this.entryEdgeUrl = stream.edge.url;
       },
       onAudio: (span, transfer) => {
-        if (transfer || span.track === TRACK_ENTRIES) this.ladder.observeAudio(transfer ?? { byteCount: Infinity, duration: 0 });
+        if (!span.chunk && (transfer || span.track === TRACK_ENTRIES))
+          this.ladder.observeAudio(transfer ?? { byteCount: Infinity, duration: 0 });
         this.#handleAudio(performance.now(), stream, span);
       },
       onVideo: (span, transfer) => this.#handleVideo(performance.now(), stream, span, transfer),
@@ -414,13 +438,16 @@ export class Viewer implements RouterHost {
     if (video === stream.video && index === Math.max(stream.nextVideo, stream.start.videoFrom)) return;
     [stream.video, stream.nextVideo, stream.hasVideoGap] = [video, index, true];
     [stream.chunkTransfer, stream.isLate, stream.lateCount] = [NO_TRANSFER, false, 0];
+    if (!isSelected || this.#options.playout.hasStarted || this.videoTrack === 0) return;
+    stream.isLive = false;
+    this.#restartJoin();
   }
 
   #handleAudio(now: number, stream: Stream, span: AudioSpan): void {
     const { source, playout, onEnd } = this.#options;
     const isNewIndex = span.index >= this.nextAudio;
     const isNewPart = isNewIndex && !span.chunk;
-    const frames = trimAudio(span, this.audioEnd);
+    const frames = trimAudio(span, this.#audioEnd);
     const isFirstCopy = isNewPart || frames !== undefined;
     const isLate = stream.state?.degraded === true && source.clock.measureAge(now, span.captureTime) > MAX_TARGET;
     const hasWaited = span.chunk ? stream.meter.idle >= MIN_LIVE_CHUNK_IDLE : now - stream.audioTime >= MIN_LIVE_IDLE;
@@ -470,7 +497,7 @@ export class Viewer implements RouterHost {
   }
 
   #addAudio(now: number, span: AudioSpan): void {
-    this.audioEnd = span.end;
+    this.#audioEnd = span.end;
     this.#audioEndCaptureTime = span.captureTime + span.end - span.start;
     const age = this.#options.source.clock.measureAge(now, span.captureTime);
     this.#lowestAudioAge = Math.min(this.#lowestAudioAge ?? age, age);
@@ -483,7 +510,7 @@ export class Viewer implements RouterHost {
   #advanceClock(now: number, { start, end, index }: Span, captureTime: number): void {
     const timing = { start, end, keyframe: true, offset: 0, frames: [] };
     const clock = { ...timing, track: TRACK_ENTRIES, index, init: EMPTY_INIT, data: EMPTY_INIT.data, captureTime, hold: false };
-    const span = trimAudio(clock, this.audioEnd);
+    const span = trimAudio(clock, this.#audioEnd);
     if (span) this.#addAudio(now, { ...span, index: Math.max(index, this.#firstAudio) });
   }
 
@@ -496,7 +523,7 @@ export class Viewer implements RouterHost {
   }
 
   #handleVideo(now: number, stream: Stream, span: Span, transfer: Transfer): void {
-    const [{ playout }, cursor] = [this.#options, this.#cursor];
+    const [{ playout, source }, cursor] = [this.#options, this.#cursor];
     const hasFrames = span.frames.length > 0;
     const hasWaited = stream.meter.idle >= (span.chunk ? MIN_LIVE_CHUNK_IDLE : MIN_LIVE_IDLE);
     stream.isLive ||= stream.nextVideo > 0 && hasWaited && span.index + MAX_LIVE_PARTS > this.nextAudio;
@@ -508,6 +535,9 @@ export class Viewer implements RouterHost {
     // After a hole, the first keyframe of any rendition is used.
     const startsInterim = stream.isInterim === true && cursor.track === 0;
     const isSwitch = span.track !== cursor.track && span.keyframe && (isSelected || hasHole || startsInterim);
+    // The edge may restart a join on a higher rendition once it has seen the first acknowledgements.
+    if (isSwitch && stream.maxVideo > 0 && span.track > stream.maxVideo)
+      playout.startTime ||= now + source.clock.roundTrip + SWITCH_MARGIN;
     const frames = cursor.advance(stream, span, isSwitch);
     if (stream.isLive && hasFrames && this.#lastAudio && span.track === cursor.track) {
       playout.isLive = true;
@@ -564,8 +594,11 @@ export class Viewer implements RouterHost {
         : isPredecessor && planner.keepsPredecessor(next, speed, this.#measureSpeed(selected));
     if (isKept) return;
     this.router.closeStreams(({ video }) => video === stream.video);
-    if (playout.hasStarted) return;
-    playout.restartJoin();
+    if (!playout.hasStarted) this.#restartJoin();
+  }
+
+  #restartJoin(): void {
+    this.#options.playout.restartJoin();
     this.#cursor.track = 0;
   }
 
@@ -661,21 +694,28 @@ export class Viewer implements RouterHost {
   }
 
   #startBackgroundRequests(now: number): void {
-    const { source } = this.#options;
     const { url } = this.router.edge;
     this.#checkConnection(now);
     if (this.#isSessionDue(now)) this.#refreshSession(now);
-    if (now - this.audioTime < SILENCE_TIMEOUT / 2 && now >= this.#probeTime && this.ladder.startProbe(now)) {
-      // The newest video may still be on its way to the site.
-      const partUrl = `${formatChannelUrl(url, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;
-      fetchOk(partUrl, limitSignal(source.signal, PROBE_TIMEOUT + 2 * source.clock.roundTrip))
-        .then(async (response) => (await new TransferMeter(this).readTransfer(response)).transfer)
-        .catch((error) => {
-          if (url.startsWith("https:") && !(error instanceof StatusError))
-            this.#probeTime = performance.now() + FAILED_PROBE_INTERVAL;
-          return NO_TRANSFER;
-        })
-        .then((transfer) => this.ladder.observeProbe(performance.now(), transfer));
+    if (now - this.audioTime < SILENCE_TIMEOUT / 2 && now >= this.#probeTime && this.ladder.startProbe(now)) this.#probeLink(url);
+  }
+
+  /** Measures the transfer of a recent part of the lowest rendition. The newest may still be on its way to the site. */
+  async #probeLink(edgeUrl: string): Promise<void> {
+    const { source } = this.#options;
+    const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;
+    const usesWebSocket = offersWebSocket(url);
+    const signal = limitSignal(source.signal, PROBE_TIMEOUT + (usesWebSocket ? 4 : 2) * source.clock.roundTrip);
+    const fetchResponse = () => fetchOk(url, signal);
+    let transfer = NO_TRANSFER;
+    try {
+      // Without a query, the edge would wait for one.
+      const response = await (usesWebSocket ? fetchOverWebSocket(url, "probe", signal, fetchResponse) : fetchResponse());
+      ({ transfer } = await new TransferMeter(this).readTransfer(response));
+    } catch (error) {
+      if (url.startsWith("https:") && !(error instanceof StatusError))
+        this.#probeTime = performance.now() + FAILED_PROBE_INTERVAL;
     }
+    this.ladder.observeProbe(performance.now(), transfer);
   }
 }

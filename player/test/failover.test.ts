@@ -61,7 +61,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   const edge = { url: "http://a", site: "a" };
   const host = {
     ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, videoTime: 0, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
-    audioEnd: 0,
+    timelyAudioEnd: 0,
     bufferedAudio: 0,
     ladder: { isConstrained: () => false },
     cancelBackgroundRequests: () => {},

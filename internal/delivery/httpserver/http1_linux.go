@@ -15,8 +15,8 @@ type http1Protocol struct {
 	rejection int
 	// isLast closes the connection after the current response.
 	isLast, isVersion10, isChunked bool
-	// webSocket is nil unless the current request asks for an upgrade.
-	webSocket *webSocket
+	// asksForWebSocket describes the latest request.
+	asksForWebSocket bool
 }
 
 func newHTTP1(connection *connection) *http1Protocol {
@@ -28,18 +28,10 @@ func (p *http1Protocol) checkTimeouts() {}
 func (p *http1Protocol) beginShutdown() { p.stream.connection.isClosing = true }
 func (p *http1Protocol) finishStreams() { p.stream.finish() }
 
-func (p *http1Protocol) usesWebSocket() bool { return p.webSocket != nil && p.webSocket.isOpen }
-
 func (p *http1Protocol) listStreams(yield func(*stream) bool) { yield(&p.stream) }
 
 func (p *http1Protocol) consume(input []byte) int {
 	connection := p.stream.connection
-	if p.usesWebSocket() {
-		// A viewer closes its stream to free the link, so unsent output is discarded.
-		size, isEnd := p.webSocket.consume(input)
-		connection.mustAbort = isEnd
-		return size
-	}
 	if p.stream.isActive {
 		if p.isLast {
 			return len(input)
@@ -65,9 +57,20 @@ func (p *http1Protocol) consume(input []byte) int {
 	if rejection != 0 {
 		p.rejection, connection.isClosing = rejection, true
 	} else if size > 0 {
-		p.stream.start(&connection.loop.request.Request)
+		p.startRequest(input, &connection.loop.request.Request)
 	}
 	return size
+}
+
+// startRequest starts request, whose header section starts input.
+func (p *http1Protocol) startRequest(input []byte, request *Request) {
+	if p.asksForWebSocket && !p.isLast {
+		if upgraded := newWebSocket(p.stream.connection, input, request); upgraded != nil {
+			p.stream.connection.protocol = upgraded
+			return
+		}
+	}
+	p.stream.start(request)
 }
 
 // selectsHTTP2 reports whether a connection whose first input is input uses
@@ -112,8 +115,7 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 	request := &p.stream.connection.loop.request
 	request.reset(p.stream.connection)
 	request.Method, request.target = append(request.Method, method...), append(request.target, target...)
-	p.isLast = p.isVersion10
-	fields, hasUpgrade := rest, false
+	p.isLast, p.asksForWebSocket = p.isVersion10, false
 	contentLength, isEncoded := int64(noContentLength), false
 	for hostCount := 0; ; {
 		if line, rest, found = cutLine(rest); !found {
@@ -127,9 +129,6 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 			if p.isLast = p.isLast || isEncoded || contentLength > 0; p.isLast {
 				request.ConnectionValue = nil
 			}
-			if p.webSocket = nil; hasUpgrade && !p.isLast {
-				p.webSocket = parseWebSocketRequest(fields, &request.Request)
-			}
 			return len(input) - len(rest), 0
 		}
 		name, value, hasColon := bytes.Cut(line, []byte(":"))
@@ -142,7 +141,7 @@ func (p *http1Protocol) parseRequest(input []byte) (size, rejection int) {
 		case equalsFold(name, "connection"):
 			p.isLast = p.isLast || listsClose(value)
 		case equalsFold(name, "upgrade"):
-			hasUpgrade = equalsFold(value, "websocket")
+			p.asksForWebSocket = equalsFold(value, "websocket")
 		case equalsFold(name, "transfer-encoding"):
 			isEncoded = true
 		case equalsFold(name, "content-length"):
@@ -179,9 +178,7 @@ func (p *http1Protocol) produce(batch *batch) bool {
 			batch.scratch = p.appendHeader(batch.scratch, output)
 		}
 	}
-	if size := min(stream.pendingSize, batch.room); p.usesWebSocket() {
-		p.webSocket.moveBody(stream, batch, size)
-	} else if size > 0 && p.isChunked {
+	if size := min(stream.pendingSize, batch.room); size > 0 && p.isChunked {
 		batch.scratch = append(strconv.AppendInt(batch.scratch, int64(size), 16), "\r\n"...)
 		stream.moveBody(batch, size)
 		batch.scratch = append(batch.scratch, "\r\n"...)
@@ -195,9 +192,7 @@ func (p *http1Protocol) produce(batch *batch) bool {
 }
 
 func (p *http1Protocol) endResponse(batch *batch) {
-	if p.usesWebSocket() {
-		batch.scratch, p.isLast = append(batch.scratch, frameStartClose, 0), true
-	} else if p.isChunked {
+	if p.isChunked {
 		batch.scratch = append(batch.scratch, "0\r\n\r\n"...)
 	}
 	p.stream.finish()
@@ -214,9 +209,6 @@ func appendStatusLine(buffer []byte, status int) []byte {
 }
 
 func (p *http1Protocol) appendHeader(buffer []byte, output *Output) []byte {
-	if p.webSocket != nil && output.status == http.StatusOK && !output.isDone {
-		return p.webSocket.appendHandshake(buffer)
-	}
 	buffer = appendStatusLine(buffer, output.status)
 	for _, field := range output.fields {
 		buffer = append(buffer, field.line...)

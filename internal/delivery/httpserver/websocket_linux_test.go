@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -31,14 +32,19 @@ func TestWebSocketCarriesTheBodyOfAStream(t *testing.T) {
 	server := startTestServer(t, Options{})
 	for _, size := range []string{"125", "126", "300000"} {
 		server.setVersion(2)
-		config, err := websocket.NewConfig("wss://"+server.tlsAddress+"/stream?"+size, "https://page.example")
+		config, err := websocket.NewConfig("wss://"+server.tlsAddress+"/stream", "https://page.example")
 		require.NoError(t, err)
 		config.TlsConfig = server.clientTLS.Clone()
 		config.TlsConfig.NextProtos = nil
 		socket, err := config.DialContext(t.Context())
 		require.NoError(t, err)
+		require.NoError(t, websocket.Message.Send(socket, strings.Repeat("0", len(size)*30)+size))
+		body := make([]byte, 1)
+		_, err = socket.Read(body)
+		require.NoError(t, err)
 		server.setVersion(-1)
-		body, err := io.ReadAll(socket)
+		rest, err := io.ReadAll(socket)
+		body = append(body, rest...)
 		require.NoError(t, err)
 		assert.True(t, bytes.Equal(bytes.Repeat(testContent[:len(body)/2], 2), body))
 		assert.Equal(t, size, strconv.Itoa(len(body)/2))
@@ -64,7 +70,34 @@ func TestWebSocketAnswersPingsAndResetsAtAClose(t *testing.T) {
 	server.waitForActiveCount(t, 0)
 }
 
-func TestWebSocketUpgradesOnlyStreamsThatThePageMayRead(t *testing.T) {
+type missingExchange struct{ Exchange }
+
+func (missingExchange) Poll(output *Output) {
+	output.Respond(http.StatusNotFound)
+	output.Write([]byte("unknown"))
+	output.Close()
+}
+
+func TestWebSocketClosesWithTheStatusOfAFailure(t *testing.T) {
+	server := startWrappedServer(t, Options{}, func(exchange Exchange) Exchange { return missingExchange{exchange} })
+	_, reader, _ := requestUpgrade(t, server, "/stream?1", "")
+	frames, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	assert.Equal(t, []byte{0x88, 2, 4404 >> 8, 4404 & 0xff}, frames)
+}
+
+func TestWebSocketResetsAtAnInvalidQuery(t *testing.T) {
+	server := startTestServer(t, Options{})
+	for _, frame := range []string{"\x81\x82\x00\x00\x00\x001\n", "\x81\x041234", "\x01\x81\x00\x00\x00\x001", "\x81\xfe\xff\xff\x00\x00", "\x81\xff\x00\x00\x00\x00"} {
+		connection, reader, _ := requestUpgrade(t, server, "/stream", "")
+		_, err := io.WriteString(connection, frame)
+		require.NoError(t, err)
+		_, err = reader.ReadByte()
+		require.ErrorIs(t, err, syscall.ECONNRESET, "%q", frame)
+	}
+}
+
+func TestWebSocketUpgradesOnlyWhatThePageMayRead(t *testing.T) {
 	server := startTestServer(t, Options{})
 	for _, test := range []struct {
 		target, fields string
@@ -75,7 +108,6 @@ func TestWebSocketUpgradesOnlyStreamsThatThePageMayRead(t *testing.T) {
 		{"/stream?1", "Origin: https://b\r\nCookie: c=1\r\n", http.StatusOK},
 		{"/stream?1", "Origin: null\r\nAuthorization: Basic YTpi\r\n", http.StatusOK},
 		{"/stream?1", "Sec-WebSocket-Version: 8\r\n", http.StatusOK},
-		{"/bytes?1", "", http.StatusOK},
 	} {
 		_, _, response := requestUpgrade(t, server, test.target, test.fields)
 		assert.Equal(t, test.expected, response.StatusCode, "%s with %q", test.target, test.fields)
