@@ -17,6 +17,8 @@ type heldChunk struct {
 	receivedAt time.Time
 	// isSaved is set once a notice covers the frames.
 	isSaved bool
+	// replacedCount is the number of frames that are in saved parts.
+	replacedCount int
 	// recipients has the chunkFeed.bit of each subscriber that was sent the chunk.
 	recipients uint64
 }
@@ -69,10 +71,13 @@ func (l *chunkLog) removeExpired(now time.Time) {
 	l.chunks = slices.DeleteFunc(l.chunks, func(held *heldChunk) bool { return now.Sub(held.receivedAt) > chunkLifetime })
 }
 
-// removePart removes the chunks that have no other frames than those of part.
+// removePart takes a part that has just been saved, and removes the chunks whose frames are all in saved parts.
 func (l *chunkLog) removePart(part *partFrames) {
 	l.chunks = slices.DeleteFunc(l.chunks, func(held *heldChunk) bool {
-		return part.overlaps(held.Chunk) && part.FirstFrame <= held.FirstFrame && held.EndFrame() <= part.EndFrame()
+		if part.overlaps(held.Chunk) {
+			held.replacedCount += int(min(held.EndFrame(), part.EndFrame()) - max(held.FirstFrame, part.FirstFrame))
+		}
+		return held.replacedCount >= held.FrameCount
 	})
 }
 
@@ -84,10 +89,17 @@ func (l *chunkLog) observePart(index uint64, part *partFrames) {
 
 // listOpen returns the chunks from the origin of epoch that end after the newest part. The result aliases the log.
 func (l *chunkLog) listOpen(epoch uint64) []*heldChunk {
+	if part := l.newestPart; part != nil && part.epoch == epoch {
+		return l.listFrom(epoch, part.session, part.EndFrame())
+	}
+	return l.listFrom(epoch, 0, 0)
+}
+
+// listFrom returns the chunks that have frame of session or follow it. epoch must be the highest. The result aliases the log.
+func (l *chunkLog) listFrom(epoch, session, frame uint64) []*heldChunk {
 	position := len(l.chunks)
 	for ; position > 0; position-- {
-		held, part := l.chunks[position-1], l.newestPart
-		if held.Epoch != epoch || part != nil && part.epoch == epoch && cmp.Or(cmp.Compare(held.Session, part.session), cmp.Compare(held.EndFrame(), part.EndFrame())) <= 0 {
+		if held := l.chunks[position-1]; cmp.Or(cmp.Compare(held.Epoch, epoch), cmp.Compare(held.Session, session), cmp.Compare(held.EndFrame(), frame)) <= 0 {
 			break
 		}
 	}

@@ -34,12 +34,12 @@ func (d *delivery) deliverChunks(track media.Track) {
 		return
 	}
 	s, cursor := d.stream, &d.cursors[track]
-	for _, held := range s.chunks[track].chunks {
-		if held.Epoch != s.epoch || held.Session != cursor.session || held.EndFrame() <= cursor.frame {
-			continue
-		}
-		if held.FirstFrame > cursor.frame || !d.mayRelease(held) {
+	for _, held := range s.chunks[track].listFrom(s.epoch, cursor.session, cursor.frame) {
+		if held.Session != cursor.session || held.FirstFrame > cursor.frame || !d.mayRelease(held) {
 			return
+		}
+		if held.EndFrame() <= cursor.frame {
+			continue // It overlaps the previous chunk.
 		}
 		chunk, err := held.TrimBefore(cursor.frame)
 		if err != nil {

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -149,7 +150,7 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 		}{{0, chunksPerPart}, {100, 3}, {plan.WholeParts, 0}, {0, chunksPerPart}} {
 			assignment := plan.Assignment{Cut: plan.DefaultCut, ChunkMilliseconds: form.milliseconds}
 			s.setAssignment(assignment, false)
-			time.Sleep(time.Second)
+			time.Sleep(5 * time.Second)
 			messages := s.hubs[TierEdge][other].metrics.receivedChunks
 			first, countBefore := h.newest.Load(), testutil.ToFloat64(messages)
 			time.Sleep(partCount * partDuration)
@@ -162,6 +163,24 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
 		require.Zero(t, testutil.ToFloat64(s.hubs[TierEdge][other].metrics.duplicateBytes))
 		s.requireNoRepair()
+	})
+}
+
+func TestMoveToWholePartsRaisesTheDelayGradually(t *testing.T) {
+	simulateChunks(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(2 * time.Second)
+		s.setAssignment(plan.Assignment{Cut: plan.CutAllRegional, ChunkMilliseconds: plan.WholeParts}, false)
+		time.Sleep(10 * time.Second)
+		var previous time.Duration
+		for first := uint64(partsPerSegment); first+partsPerSegment < h.newest.Load(); first += partsPerSegment {
+			age := v.getMaxFrameAge(topTrack, first, first+partsPerSegment-1)
+			require.LessOrEqual(t, age, cmp.Or(previous, age)+2*chunkInterval, "age from part %d on", first)
+			previous = max(previous, age)
+		}
+		require.Greater(t, previous, partDuration+chunkDelay)
+		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
 	})
 }
 

@@ -25,9 +25,13 @@ const (
 	withdrawalTime    = 4500 * time.Millisecond
 	switchTime        = time.Second
 	maxWithdrawalTime = time.Minute
+	// Chunks grow by lengtheningStep in each lengtheningInterval. Players hold only about 100 ms,
+	// and build a longer buffer at that pace. They would stall at a single step.
+	lengtheningStep     = 25 * time.Millisecond
+	lengtheningInterval = time.Second
 )
 
-// placement is the cut of a stream on an edge node.
+// placement is the cut and the chunk length of a stream on an edge node.
 type placement struct {
 	stream *stream
 	// active applies to the parts before moveIndex and target to the others.
@@ -37,6 +41,9 @@ type placement struct {
 	movedAt        time.Time
 	// withdrawn are the capped tracks that continue until isWithdrawalOver.
 	withdrawn media.TrackSet
+	// chunkLength follows that of target. It last grew at lengthenedAt.
+	chunkLength  time.Duration
+	lengthenedAt time.Time
 	// isPending is set until the planned assignment is active.
 	isPending bool
 	// leftAt has the time at which the stream last left each cut.
@@ -52,7 +59,7 @@ func (p *placement) start(s *stream) {
 	if rule, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
 		p.active.RenditionCap = s.hub.entryLimiter.SelectCap(s.now, rule)
 	}
-	p.target = p.active
+	p.target, p.chunkLength = p.active, p.active.GetChunkLength()
 }
 
 // update starts a move if the plan asks for one and the limits allow it.
@@ -65,6 +72,7 @@ func (p *placement) update() {
 	if s.hub.Tier != TierEdge {
 		return
 	}
+	defer p.updateChunkLength()
 	if p.withdrawn &= s.need.demanded; p.withdrawn != 0 && p.isWithdrawalOver() {
 		p.withdrawn = 0
 	}
@@ -98,6 +106,15 @@ func (p *placement) update() {
 	p.target, p.moveIndex, p.movedAt = planned, max(s.window.next, s.route.primary.newest+1), now
 }
 
+func (p *placement) updateChunkLength() {
+	s, target := p.stream, p.target.GetChunkLength()
+	if target <= p.chunkLength || s.need.streamed == 0 {
+		p.chunkLength = target
+	} else if s.now.Sub(p.lengthenedAt) >= lengtheningInterval {
+		p.chunkLength, p.lengthenedAt = min(p.chunkLength+lengtheningStep, target), s.now
+	}
+}
+
 // isWithdrawalOver reports whether the viewers of the withdrawn tracks have been able to leave them without a gap.
 func (p *placement) isWithdrawalOver() bool {
 	w, elapsed := &p.stream.window, p.stream.now.Sub(p.movedAt)
@@ -114,7 +131,7 @@ func (p *placement) isWithdrawalOver() bool {
 // observeCut finishes the move when a saved index record shows that the relay
 // has switched. Records also drive the timers of a placement that has any.
 func (p *placement) observeCut(received *item) {
-	if p.isPending || p.withdrawn != 0 {
+	if p.isPending || p.withdrawn != 0 || p.chunkLength != p.target.GetChunkLength() {
 		p.stream.wake()
 	}
 	if p.moveIndex != 0 && received.index >= p.moveIndex && received.cut == p.target.Cut && received.has(flagSaved) {

@@ -86,12 +86,14 @@ func (src *source) getInterest() interest {
 	} else {
 		result.optional = 0
 	}
-	if assignment := s.placement.target; result.mode != modeProbe && assignment.IsStreamed() {
+	if result.mode != modeProbe {
 		result.streamed = s.need.streamed & result.demanded.With(media.TrackAudio)
-		// Chunks are collected once, before the backhaul, and stay together inside the site.
-		if result.streamed != 0 && src.depth == 0 {
-			result.chunkLength = assignment.GetChunkLength()
-		}
+	}
+	// Chunks are collected once, before the backhaul, and stay together inside the site.
+	if length := s.placement.chunkLength; src.depth == 0 && length >= plan.WholeParts*time.Millisecond {
+		result.streamed = 0
+	} else if src.depth == 0 && result.streamed != 0 {
+		result.chunkLength = length
 	}
 	result.optional &^= result.demanded
 	if result.joining &= result.demanded | result.optional; s.window.next == 0 {
