@@ -613,6 +613,7 @@ components:
       properties:
         cut: {type: integer, minimum: 0, maximum: 4, description: The number of stages that run on the regional node.}
         rendition_cap: {type: integer, minimum: 0, description: The best rendition that may cross the backhaul. 0 allows all.}
+        chunk_ms: {type: integer, minimum: 0, maximum: 200, description: "How long frames are collected for push viewers. 0, the default, sends each at once, and 200 sends whole parts."}
     Pin:
       allOf:
         - $ref: "#/components/schemas/Assignment"
@@ -723,7 +724,7 @@ components:
             prediction_error_ms: {type: number}
             gain:
               type: object
-              description: What the assignment is predicted to save against cut 4 with no rendition cap. A negative value is a cost.
+              description: What the assignment is predicted to save against cut 4 with whole parts and no rendition cap. A negative value is a cost.
               properties:
                 age_ms: {type: number}
                 delay_ms: {type: number}
@@ -745,18 +746,22 @@ components:
                   name: {type: string}
                   delay_ms: {type: number}
                   includes: {type: array, items: {type: string}, description: Earlier hops that were not measured and are part of delay_ms.}
-            options:
-              type: array
-              items:
-                type: object
-                required: [cut, predicted_delay_ms, within_budget]
-                properties:
-                  cut: {type: integer}
-                  predicted_delay_ms: {type: number}
-                  within_budget: {type: boolean}
-                  edge_cpu_cores: {type: number}
-                  memory_bytes: {type: integer, format: int64}
-                  backhaul_bits_per_second: {type: integer, format: int64}
+            options: {$ref: "#/components/schemas/PlacementOptions"}
+            forms: {$ref: "#/components/schemas/PlacementOptions"}
+    PlacementOptions:
+      type: array
+      description: Predictions under the current rendition cap. options has one for each cut at the current chunk_ms, and forms one for each choice of the controller.
+      items:
+        type: object
+        required: [cut, predicted_delay_ms, within_budget]
+        properties:
+          cut: {type: integer}
+          chunk_ms: {type: integer}
+          predicted_delay_ms: {type: number}
+          within_budget: {type: boolean}
+          edge_cpu_cores: {type: number}
+          memory_bytes: {type: integer, format: int64}
+          backhaul_bits_per_second: {type: integer, format: int64}
     SiteOutcomes:
       type: array
       nullable: true

@@ -192,7 +192,7 @@ func TestConsoleStates(t *testing.T) {
 			api.waitForText("dialog[open] [role=alert]", "loses the video")
 			api.setSiteState("degraded")
 			api.waitForElement("#regions .state.degraded")
-			require.Equal(t, "3,5", evaluate[string](api.browser, "[...new FormData(document.querySelector('dialog form')).values()].join()"))
+			require.Equal(t, "3,0,5", evaluate[string](api.browser, "[...new FormData(document.querySelector('dialog form')).values()].join()"))
 		},
 		"a new fragment replaces a wrong token": func(_ *testing.T, api *consoleAPI) {
 			api.run(chromedp.Navigate("about:blank"), chromedp.Navigate(api.url+"/console/#token=wrong"))

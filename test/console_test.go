@@ -86,11 +86,13 @@ func TestConsoleShowsTheClusterAndReactsToFaults(t *testing.T) {
 	tab.waitForText("#summary", "15 of 15 nodes ready")
 	tab.waitForText("#regions", "→ us-west")
 	tab.waitForCondition(`/\d ms.*1,500 ms/.test($("[data-channel=demo-1]").textContent)`)
-	// The first bar is the 200 ms of a part.
-	require.InDelta(t, 1500.0/200, evaluate[float64](tab, `(() => {
-		const [bar, line] = [...document.querySelector(".track").children].map((element) => element.getBoundingClientRect());
-		return (line.left - bar.left) / bar.width;
-	})()`), 0.1)
+	// The longest bar is to the line of the budget as its number is to 1,500 ms.
+	require.InEpsilon(t, 1500, evaluate[float64](tab, `(() => {
+		const getBox = (track, index) => track.children[index].getBoundingClientRect();
+		const tracks = [...document.querySelectorAll(".track")];
+		const longest = tracks.toSorted((a, b) => getBox(b, 0).width - getBox(a, 0).width)[0];
+		return (parseFloat(longest.nextElementSibling.textContent) * (getBox(longest, 1).left - getBox(tracks[0], 0).left)) / getBox(longest, 0).width;
+	})()`), 0.013)
 
 	tab.press("[name=pin]")
 	tab.run(chromedp.SendKeys("dialog[open] [name=cut]", kb.End))

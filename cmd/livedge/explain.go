@@ -99,7 +99,7 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	printRow("  p99 delay in players", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.Delay) })
 	printRow("  estimate for stock LL-HLS", func(feed placement.FeedStatus) any { return formatDelay("%7.1f ms", feed.HLSDelay) })
 	printRow("  prediction error", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.PredictionError) })
-	fmt.Fprintln(table, "  saved against cut 4 with no cap"+strings.Repeat("\t", len(region.Sites)))
+	fmt.Fprintln(table, "  saved against cut 4, whole parts and no cap"+strings.Repeat("\t", len(region.Sites)))
 	printRow("    age at the site", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.Gain.Age) })
 	printRow("    delay in players", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.1f ms", feed.Gain.Delay) })
 	printRow("    edge CPU", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7.2f millicores", 1000*feed.Gain.EdgeCPU) })
@@ -107,9 +107,10 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 		return fmt.Sprintf("%+7.2f millicores", 1000*feed.Gain.RegionalCPU)
 	})
 	printRow("    backhaul", func(feed placement.FeedStatus) any { return fmt.Sprintf("%+7d kbit/s", feed.Gain.Backhaul/1000) })
-	for cut := range plan.CutCount {
-		printRow(fmt.Sprint("  predicted at cut ", cut), func(feed placement.FeedStatus) any {
-			return fmt.Sprintf("%7.1f ms, %d kbit/s", feed.Options[cut].Delay, feed.Options[cut].Backhaul/1000)
+	for index, form := range region.Sites[0].Forms {
+		printRow("  predicted at "+formatAssignment(plan.Assignment{Cut: form.Cut, ChunkMilliseconds: form.ChunkMilliseconds}), func(feed placement.FeedStatus) any {
+			predicted := feed.Forms[index]
+			return fmt.Sprintf("%7.1f ms, %.1f millicores, %d kbit/s", predicted.Delay, 1000*predicted.EdgeCPU, predicted.Backhaul/1000)
 		})
 	}
 	if len(region.JoinSites) > 0 {
@@ -151,13 +152,19 @@ func formatHop(feed placement.FeedStatus, name string) string {
 }
 
 func formatAssignment(assignment plan.Assignment) string {
+	text := fmt.Sprint("cut ", assignment.Cut)
+	if !assignment.IsStreamed() {
+		text += ", whole parts"
+	} else if assignment.ChunkMilliseconds > 0 {
+		text += fmt.Sprintf(", chunks of %d ms", assignment.ChunkMilliseconds)
+	}
 	switch assignment.RenditionCap {
 	case 0:
-		return fmt.Sprint("cut ", assignment.Cut)
+		return text
 	case plan.LowestRendition:
-		return fmt.Sprintf("cut %d, lowest rendition", assignment.Cut)
+		return text + ", lowest rendition"
 	case plan.AudioOnly:
-		return fmt.Sprintf("cut %d, audio only", assignment.Cut)
+		return text + ", audio only"
 	}
-	return fmt.Sprintf("cut %d, at most v%d", assignment.Cut, assignment.RenditionCap)
+	return fmt.Sprintf("%s, at most v%d", text, assignment.RenditionCap)
 }

@@ -13,6 +13,8 @@ export interface Playback {
 
 export interface Assignment {
   cut: number;
+  /** Absent for single frames. */
+  chunk_ms?: number;
   rendition_cap: number;
 }
 
@@ -49,6 +51,7 @@ export interface Feed extends Assignment, Playback {
   site: string;
   reason: string;
   dwell_ms?: number;
+  gain?: { delay_ms: number; edge_cpu_cores: number };
   stages: { name: string; tier: string }[];
   waterfall: { name: string; delay_ms: number; includes?: string[] }[];
 }

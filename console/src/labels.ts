@@ -7,6 +7,7 @@ export const cutLabels = [
   "all stages but the manifest in the region",
   "all stages in the region",
 ];
+export const chunkLabels: Record<number, string> = { 0: "single frames", 100: "chunks of 100 ms", 200: "whole parts" };
 export const capLabels = ["all renditions", "v1 and lower", "v2 and lower", "v3 and lower", "lowest rendition", "audio only"];
 export const audioOnlyCap = capLabels.length - 1;
 
@@ -32,8 +33,9 @@ export function formatReason(reason: string): string {
   return reasonLabels[reason] ?? reason;
 }
 
-export function formatAssignment({ cut, rendition_cap }: Assignment): string {
-  return `${cutLabels[cut]}${rendition_cap > 0 ? `, ${capLabels[rendition_cap]}` : ""}`;
+export function formatAssignment({ cut, chunk_ms: chunkLength, rendition_cap }: Assignment): string {
+  const chunks = chunkLength ? `, ${chunkLabels[chunkLength] ?? `chunks of ${chunkLength} ms`}` : "";
+  return `${cutLabels[cut]}${chunks}${rendition_cap > 0 ? `, ${capLabels[rendition_cap]}` : ""}`;
 }
 
 export function formatMilliseconds(value: number): string {

@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { callApi, type Feed, type Overview, type Pin, type Placement, type Polled } from "./api";
 import { countLateAtSite, countViewers, Delay, Panel, Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
-import { audioOnlyCap, capLabels, cutLabels, formatAssignment, formatReason } from "./labels";
+import { audioOnlyCap, capLabels, chunkLabels, cutLabels, formatAssignment, formatMilliseconds, formatReason } from "./labels";
 import { ViewerCount } from "./viewer-count";
 
 function formatPin(pin: Pin): string {
@@ -31,8 +31,10 @@ export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.E
 function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(): void }): JSX.Element {
   const [cut, setCut] = useState(String(props.pin?.cut ?? 0));
   const [cap, setCap] = useState(String(props.pin?.rendition_cap ?? 0));
+  const [chunkLength, setChunkLength] = useState(String(props.pin?.chunk_ms ?? 0));
   const sites = props.pin?.sites;
-  const putPin = (): Promise<unknown> => callApi(props.path, "PUT", { cut: Number(cut), rendition_cap: Number(cap), sites });
+  const putPin = (): Promise<unknown> =>
+    callApi(props.path, "PUT", { cut: Number(cut), chunk_ms: Number(chunkLength), rendition_cap: Number(cap), sites });
   return (
     <Dialog
       title={`Pin ${props.channelId} at ${sites?.join(", ") ?? "every site"}`}
@@ -41,6 +43,13 @@ function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(
       onClose={props.onClose}
     >
       <Selector label="Stages" name="cut" value={cut} options={Object.entries(cutLabels)} onSelect={setCut} />
+      <Selector
+        label="Frames"
+        name="chunks"
+        value={chunkLength}
+        options={Object.entries(chunkLabels)}
+        onSelect={setChunkLength}
+      />
       <Selector label="Renditions" name="cap" value={cap} options={Object.entries(capLabels)} onSelect={setCap} />
       {Number(cap) === audioOnlyCap && (
         <p role="alert" class="warning">
@@ -63,6 +72,12 @@ function PinControl({ channelId, pin, hasOwnPin }: { channelId: string; pin?: Pi
       {hasOwnPin && <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />}
     </>
   );
+}
+
+/** Returns what a feed's chunks gain and cost against whole parts, or "" if they gain nothing. */
+function explainGain({ gain }: Feed): string {
+  if (!gain?.delay_ms) return "";
+  return ` · saves ${formatMilliseconds(gain.delay_ms)} for ${(-1000 * gain.edge_cpu_cores).toFixed(1)} edge millicores`;
 }
 
 function explainPlacement({ reason, dwell_ms: dwell }: Feed): string {
@@ -99,7 +114,7 @@ export function PlacementPanel({ channelId, placement: { value, error }, onSelec
                   </button>
                 </td>
                 <td class="text">
-                  {formatAssignment(feed)} <span class="muted">· {explainPlacement(feed)}</span>
+                  {formatAssignment(feed)} <span class="muted">· {explainPlacement(feed) + explainGain(feed)}</span>
                 </td>
                 <td class={countLateAtSite(feed) > 0 ? "number wide warning" : "number wide muted"}>
                   <ViewerCount count={countViewers(feed.viewers)} /> {countViewers(feed.viewers) === 1 ? "viewer" : "viewers"}

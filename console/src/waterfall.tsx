@@ -4,7 +4,7 @@ import { Delay } from "./common";
 import { formatMilliseconds } from "./labels";
 
 const hopLabels: Record<string, string> = {
-  part: "filling a part",
+  part: "filling a chunk or part",
   host_uplink: "encoder and uplink",
   save: "save in two regions",
 };

@@ -34,7 +34,7 @@ func (f *feedState) findShortfall(site *siteState) plan.Shortfall {
 
 // estimateIdealPlayout is estimatePlayout for viewers whose last mile adds no delay and no jitter.
 func (f *feedState) estimateIdealPlayout() playout {
-	return f.estimatePlayoutOf(&Feed{Channel: f.Channel, HLSShare: f.HLSShare})
+	return f.estimatePlayoutOf(&Feed{Channel: f.Channel, HLSShare: f.HLSShare, Current: f.Current})
 }
 
 // findSlowerPath reports whether the host's uplink or the delivery has added more to the age of parts at the site.

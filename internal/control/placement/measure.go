@@ -161,7 +161,7 @@ func (p *Planner) checkPrediction(now time.Time, site *siteState, feed *feedStat
 		return
 	}
 	measured := feed.readyAge.estimateP99()
-	total.add(math.Abs(feed.Upstream+site.Transit[feed.Current.Cut]-measured), 1)
+	total.add(math.Abs(feed.Upstream+site.Transit-measured), 1)
 	if feed.forecast > 0 && now.Sub(feed.movedAt) >= forecastHorizon {
 		const forecastWeight = 0.02
 		p.forecastError.update(math.Abs(feed.forecast-measured), forecastWeight)

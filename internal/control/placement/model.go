@@ -11,22 +11,23 @@ import (
 // The delay model, in milliseconds.
 const (
 	partDuration = 200
-	// Our players play playerMargin after the latest arrival that they have seen,
-	// and never sooner than the minimum delay for the channel's budget.
+	// frameDuration is that of 30 frames a second.
+	frameDuration = 1000.0 / 30
+	// Our players play playerMargin after the latest arrival that they have seen.
 	playerMargin = 100
-	// defaultBurstDelay is the transit time that packaging on the regional node adds,
-	// because a part is sent whole.
-	defaultBurstDelay = 2
 	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
 
 // The resource model. journal/placement-cuts.md has the measurements.
 const (
-	// streamedTrackCPU and wholePartTrackCPU are the cores that receiving or
-	// sending one track takes, as frames or as packaged parts.
-	streamedTrackCPU  = 2e-4
-	wholePartTrackCPU = 1.5e-4
+	// trackCPU is the cores that receiving or sending the parts of one track takes.
+	trackCPU = 1.5e-4
+	// chunkCPU is the further cost of one chunk a second on a link, and chunkWriteCPU that of writing it to one viewer.
+	chunkCPU      = 20e-6
+	chunkWriteCPU = 14e-6
+	// chunkOverheadBitrate covers the headers of a track's frames in chunks.
+	chunkOverheadBitrate = 18000
 	// bitCPU is the further cost of one bit/s.
 	bitCPU = 4e-10
 	// trackOverheadBitrate covers a track's headers, entries and save notices.
@@ -55,8 +56,8 @@ const (
 	// hlsWithdrawalPenalty is added to the move cost for each LL-HLS viewer that loses
 	// its rendition. A stock player ignores the announcement, so it shows a slate.
 	hlsWithdrawalPenalty = 2000
-	// wrongCutPenalty makes a feed leave a cut that a fixed strategy does not give it.
-	wrongCutPenalty = 1000
+	// wrongFormPenalty makes a feed leave a form that a fixed strategy does not give it, even if it is late then.
+	wrongFormPenalty = 2 * latePenalty
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1
 	// congestedWastePenalty is charged for each bit/s that nobody watches on a
@@ -121,25 +122,28 @@ func (f *Feed) countStageTracks(served demand, cut plan.Cut) (tracks [plan.Stage
 	return tracks
 }
 
-// predictUse returns the resources that feed needs for served under cut.
-func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cut) (use solver.Vector) {
+// predictUse returns the resources that feed needs for served in form. Of its viewers' CPU, that includes only what chunks add.
+func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) (use solver.Vector) {
+	cut, pushViewers := form.Cut, (1-feed.HLSShare)*feed.countViewers()
 	videoCount, videoBitrate := served.getReceived(cut)
 	bitrate := videoBitrate + feed.Channel.AudioBitrate
-	linkCPU := (videoCount+1)*wholePartTrackCPU + bitrate*bitCPU
-	if !cut.IsRegional(plan.StagePackage) {
-		linkCPU += videoCount * (streamedTrackCPU - wholePartTrackCPU)
-	}
-	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU, linkCPU
+	// Only a feed with push viewers is streamed.
+	streamedShare := min(pushViewers, form.getChunkRate(), 1)
+	streamedCount := streamedShare * (served.watchedCount + 1)
+	linkCPU := (videoCount+1)*trackCPU + bitrate*bitCPU + streamedCount*form.getChunkRate()*chunkCPU
+	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU+pushViewers*form.getChunkRate()*chunkWriteCPU, linkCPU
 	tracks := feed.countStageTracks(served, cut)
 	for stage, count := range tracks {
-		if cut.IsRegional(plan.Stage(stage)) {
-			use[dimensionRegionalCPU] += count * s.StageCosts[stage] / float64(max(feed.Channel.SiteCount, 1))
-		} else {
+		if !cut.IsRegional(plan.Stage(stage)) {
 			use[dimensionCPU] += count * s.StageCosts[stage]
+			continue
+		}
+		if use[dimensionRegionalCPU] += count * s.StageCosts[stage] / float64(max(feed.Channel.SiteCount, 1)); plan.Stage(stage) == plan.StagePackage {
+			use[dimensionCPU] += streamedCount * s.StageCosts[stage] // The edge packages what it rebuilds from chunks.
 		}
 	}
 	use[dimensionMemory] = bitrate / 8 * heldSeconds
-	bitrate += (videoCount + 1) * trackOverheadBitrate
+	bitrate += (videoCount+1)*trackOverheadBitrate + streamedCount*chunkOverheadBitrate
 	if cut.IsRegional(plan.StageManifest) {
 		bitrate += tracks[plan.StageManifest] * playlistBitrate
 	}
@@ -147,19 +151,9 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, cut plan.Cu
 	return use
 }
 
-// setTransit sets Transit to half a round trip and extraTransit, plus burstDelay
-// for the cuts that send parts whole.
-func (s *Site) setTransit(extraTransit, burstDelay float64) {
-	for cut := range plan.Cut(plan.CutCount) {
-		if s.Transit[cut] = s.RoundTrip/2 + extraTransit; cut.IsRegional(plan.StagePackage) {
-			s.Transit[cut] = max(s.Transit[cut]+burstDelay, 0)
-		}
-	}
-}
-
-// predictNewUse returns the resources that feed needs under renditionCap and the default cut.
+// predictNewUse returns the resources that feed needs under renditionCap in the default form.
 func (s *Snapshot) predictNewUse(site *Site, feed *Feed, renditionCap uint8) solver.Vector {
-	return s.predictUse(site, feed, feed.computeDemand(renditionCap), plan.DefaultCut)
+	return s.predictUse(site, feed, feed.computeDemand(renditionCap), formFrames)
 }
 
 // predictLowestBackhaul returns the backhaul of site with every feed at its lowest rendition.
@@ -174,20 +168,17 @@ func (s *Snapshot) predictLowestBackhaul(site *Site) (total float64) {
 // LL-HLS players, as which every LL-HLS viewer is budgeted.
 type playout struct{ push, hls, hlsShare float64 }
 
-// findMinDelay returns the delay below which the model rewards no further gain.
-func (c *Channel) findMinDelay() float64 { return min(720, c.Budget/2) }
-
-// computePlayout returns the delays if the site can serve a part at readyAge.
-func (f *Feed) computePlayout(readyAge float64) playout {
+// computePlayout returns the delays in form if the site can serve a part at readyAge.
+func (f *Feed) computePlayout(readyAge float64, form Form) playout {
 	arrival := readyAge + f.LastMileRoundTrip/2
 	return playout{
-		push: max(arrival+partDuration+playerMargin, arrival+f.PlayerBuffer, f.Channel.findMinDelay()),
+		push: arrival + form.getFillTime() + max(playerMargin, f.PlayerBuffer-getForm(f.Current).getFillTime()),
 		hls:  arrival + partDuration + hlsHoldBack, hlsShare: f.HLSShare,
 	}
 }
 
-func (f *Feed) predictPlayout(site *Site, cut plan.Cut) playout {
-	return f.computePlayout(f.Upstream + site.Transit[cut])
+func (f *Feed) predictPlayout(site *Site, form Form) playout {
+	return f.computePlayout(f.Upstream+site.Transit, form)
 }
 
 // computeLateShare returns the fraction of viewers whose delay exceeds budget.
@@ -211,14 +202,16 @@ func (f *Feed) getWeight() float64 {
 // evaluateOption returns the cost and the resources of assignment, whose
 // rendition cap results in served instead of current.
 func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand, assignment plan.Assignment) solver.Option {
-	option := solver.Option{Use: s.predictUse(site, feed, served, assignment.Cut)}
+	form := getForm(assignment)
+	option, isMove := solver.Option{Use: s.predictUse(site, feed, served, form)}, form != getForm(feed.Current)
 	weight := feed.getWeight()
 	budget := feed.Channel.Budget
-	if assignment.Cut != feed.Current.Cut {
+	if isMove {
 		budget -= s.EntryBand
 	}
-	delays := feed.predictPlayout(site, assignment.Cut)
-	viewerCost := delays.push + delays.hlsShare*(delays.hls-delays.push) - feed.Channel.findMinDelay() + served.capPenalty
+	delays := feed.predictPlayout(site, form)
+	// Only the delay that the best form would not have is a cost.
+	viewerCost := (1-delays.hlsShare)*(form.getFillTime()-frameDuration) + served.capPenalty
 	if assignment.RenditionCap < plan.AudioOnly {
 		viewerCost += latePenalty * delays.computeLateShare(budget)
 	}
@@ -231,11 +224,11 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {
 		option.Cost += congestedWastePenalty * (bitrate - served.watchedBitrate)
 	}
-	if assignment.Cut != feed.Current.Cut {
+	if isMove {
 		option.Cost += s.MoveCost * (weight + 1)
 	}
-	if !feed.allowsCut(assignment.Cut) {
-		option.Cost += wrongCutPenalty * (weight + 1)
+	if !feed.allowsForm(form) {
+		option.Cost += wrongFormPenalty * (weight + 1)
 	}
 	if assignment.RenditionCap != feed.Current.RenditionCap && s.MoveCost > 0 {
 		option.Cost += s.MoveCost*(weight+1) + capChangeShare*weight*math.Abs(served.capPenalty-current.capPenalty)

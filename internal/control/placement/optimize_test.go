@@ -55,9 +55,7 @@ func generateSnapshot(shape instanceShape, siteCount int) *Snapshot {
 	for siteIndex := range snapshot.Sites {
 		site := &snapshot.Sites[siteIndex]
 		site.RoundTrip += shape.addedDelay
-		for cut := range site.Transit {
-			site.Transit[cut] += shape.addedDelay/2 + float64(cut/3)*shape.addedDelay/4
-		}
+		site.Transit += shape.addedDelay / 2
 		for index := range site.Feeds {
 			feed := &site.Feeds[index]
 			feed.Upstream += 200 * random.Float64()

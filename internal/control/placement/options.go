@@ -47,11 +47,6 @@ func computeFloors(options []solver.Option, assignments []plan.Assignment) solve
 	return floors
 }
 
-// cutPreference decides between cuts that the model rates the same. Playlists
-// from the regional node come last, since any request for one adds traffic.
-// CutAfterFilter is left to pins: it never beats CutAfterAudio.
-var cutPreference = [...]plan.Cut{plan.CutAfterAudio, plan.CutAfterPackage, plan.CutAllEdge, plan.CutAllRegional}
-
 // optionList has the options of a site's feeds in one array, which the solver scans in order.
 type optionList struct {
 	options []solver.Option
@@ -70,7 +65,7 @@ type optionList struct {
 func (l *optionList) fill(snapshot *Snapshot, site *Site) {
 	const typicalCapCount = 4
 	maxCap := snapshot.findMaxCap(site)
-	capacity := len(cutPreference) * min(int(maxCap)+1, typicalCapCount) * len(site.Feeds)
+	capacity := len(solverForms) * min(int(maxCap)+1, typicalCapCount) * len(site.Feeds)
 	*l = optionList{
 		options: slices.Grow(l.options[:0], capacity), assignments: slices.Grow(l.assignments[:0], capacity),
 		items: l.items[:0], starts: l.starts[:0], lacksVideo: maxCap == plan.AudioOnly,
@@ -93,6 +88,10 @@ func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed, maxC
 	current := feed.computeDemand(feed.Current.RenditionCap)
 	l.options = append(l.options, snapshot.evaluateOption(site, feed, current, current, feed.Current))
 	l.assignments = append(l.assignments, feed.Current)
+	forms := solverForms[:]
+	if feed.KeepForm {
+		forms = []Form{getForm(feed.Current)}
+	}
 	for renditionCap := range uint8(plan.AudioOnly + 1) {
 		switch {
 		case feed.KeepCap && renditionCap != feed.Current.RenditionCap:
@@ -101,9 +100,9 @@ func (l *optionList) appendFeed(snapshot *Snapshot, site *Site, feed *Feed, maxC
 			continue
 		}
 		served, start := feed.computeDemand(renditionCap), len(l.options)
-		for _, cut := range cutPreference {
-			assignment := plan.Assignment{Cut: cut, RenditionCap: renditionCap}
-			if assignment == feed.Current || !feed.allowsCut(cut) {
+		for _, form := range forms {
+			assignment := form.withCap(renditionCap)
+			if assignment == feed.Current || !feed.allowsForm(form) {
 				continue
 			}
 			option := snapshot.evaluateOption(site, feed, current, served, assignment)

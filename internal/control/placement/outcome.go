@@ -58,7 +58,7 @@ func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
 		if target.RenditionCap > 0 {
 			capped += viewers
 		}
-		predicted := feed.predictPlayout(&site, target.Cut)
+		predicted := feed.predictPlayout(&site, getForm(target))
 		late += viewers * predicted.computeLateShare(feed.Channel.Budget)
 		delays = append(delays, weightedDelay{predicted.push, viewers * (1 - predicted.hlsShare)}, weightedDelay{predicted.hls, viewers * predicted.hlsShare})
 	}
@@ -116,7 +116,7 @@ func (p *Planner) PredictLoss(loss Loss) (WhatIf, error) {
 		for index, state := range site.feeds {
 			feed := &snapshot.Sites[siteIndex].Feeds[index]
 			isPinned := state.channel.pin.appliesTo(site.Name)
-			feed.Current, feed.KeepCut, feed.KeepCap = state.Current, isPinned, isPinned
+			feed.Current, feed.KeepForm, feed.KeepCap = state.Current, isPinned, isPinned
 		}
 	}
 	var result WhatIf
@@ -124,9 +124,7 @@ func (p *Planner) PredictLoss(loss Loss) (WhatIf, error) {
 	for index := range snapshot.Sites {
 		if site := &snapshot.Sites[index]; slices.Contains(loss.DetouredSites, site.Name) {
 			site.RoundTrip += loss.DetourRoundTrip
-			for cut := range site.Transit {
-				site.Transit[cut] += loss.DetourRoundTrip / 2
-			}
+			site.Transit += loss.DetourRoundTrip / 2
 		}
 	}
 	if loss.Site != "" {

@@ -181,24 +181,20 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {
 	t.Parallel()
-	requirePopularFirst(t, 160e6)
+	s := newStreamingSimulation(t, 0.85, StrategyPopularFirst)
+	s.run(200)
+	require.Equal(t, formFrames.withCap(0), s.plan.Lookup("ch0", "a"))
+	require.Equal(t, formAllRegional.withCap(0), s.plan.Lookup("ch99", "a"))
 }
 
 func TestPopularFirstUsesAllBackhaulAndNoOtherControl(t *testing.T) {
 	knownbug.ExpectFailure(t, "K69", func(t *testing.T) {
-		s := requirePopularFirst(t, 135e6)
+		s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: 135e6}, config.Testing{})
+		s.inputs.Policy.Strategy = StrategyPopularFirst
+		s.run(130)
 		require.Empty(t, s.plan.EntryRules)
 		require.Zero(t, s.plan.Channels["ch39"].Steering)
 	})
-}
-
-func requirePopularFirst(t *testing.T, backhaulBitsPerSecond int64) *simulation {
-	s := newSimulation(t, 40, cluster.Capacity{BackhaulBitsPerSecond: backhaulBitsPerSecond}, config.Testing{})
-	s.inputs.Policy.Strategy = StrategyPopularFirst
-	s.run(130)
-	require.Equal(t, plan.Assignment{Cut: plan.CutAllEdge}, s.plan.Lookup("ch0", "a"))
-	require.Equal(t, plan.Assignment{Cut: plan.CutAllRegional}, s.plan.Lookup("ch39", "a"))
-	return s
 }
 
 func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {

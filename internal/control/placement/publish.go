@@ -2,7 +2,6 @@ package placement
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
@@ -15,22 +14,21 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 		// Inherited channels stay until their sites have had time to report.
 		maps.Copy(next.Channels, p.plan.Channels)
 	}
-	var regionCounts [plan.CutCount]int
+	var regionCounts, counts formCounts
 	for _, channel := range p.sortedChannels {
-		var counts [plan.CutCount]int
+		counts = counts[:0]
 		for _, feed := range channel.feeds {
-			counts[feed.Current.Cut]++
-			regionCounts[feed.Current.Cut]++
+			counts, regionCounts = counts.add(getForm(feed.Current)), regionCounts.add(getForm(feed.Current))
 		}
-		cut := p.plan.FindChannel(channel.ID).Cut
+		form := getForm(p.plan.FindChannel(channel.ID).Assignment)
 		if !now.Before(p.holdUntil) {
-			cut = findCommonCut(counts, cut)
+			form = counts.findCommon(form)
 		}
-		channelPlan := p.buildChannelPlan(cut, channel)
+		channelPlan := p.buildChannelPlan(form, channel)
 		channelPlan.Steering = channel.steering
 		next.Channels[channel.ID] = channelPlan
 	}
-	fallback := p.buildChannelPlan(p.selectDefaultCut(regionCounts), &channelState{pin: policy.Pin})
+	fallback := p.buildChannelPlan(p.selectDefaultForm(regionCounts), &channelState{pin: policy.Pin})
 	next.Default, next.DefaultOverrides = &fallback.Assignment, fallback.Overrides
 	for name, site := range p.sites {
 		if site.entryRule != nil {
@@ -40,23 +38,23 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 	return next
 }
 
-// selectDefaultCut returns the cut of a channel that the plan does not list.
-// counts has the region's feeds by cut.
-func (p *Planner) selectDefaultCut(counts [plan.CutCount]int) plan.Cut {
-	if cut, isFixed := strategyCuts[p.strategy]; isFixed {
-		return cut
+// selectDefaultForm returns the form of a channel that the plan does not list.
+// counts has the region's feeds.
+func (p *Planner) selectDefaultForm(counts formCounts) Form {
+	if form, isFixed := strategyForms[p.strategy]; isFixed {
+		return form
 	}
 	if len(p.channels) == 0 {
-		return plan.DefaultCut
+		return formFrames
 	}
-	return findCommonCut(counts, p.plan.FindChannel("").Cut)
+	return counts.findCommon(getForm(p.plan.FindChannel("").Assignment))
 }
 
-// buildChannelPlan returns a plan in which a site without a feed starts at cut.
+// buildChannelPlan returns a plan in which a site without a feed starts in form.
 // At a site with an entry rule, every placed feed has an override.
-func (p *Planner) buildChannelPlan(cut plan.Cut, channel *channelState) plan.ChannelPlan {
+func (p *Planner) buildChannelPlan(form Form, channel *channelState) plan.ChannelPlan {
 	pin := channel.pin
-	channelPlan := plan.ChannelPlan{Assignment: plan.Assignment{Cut: cut}, Pinned: pin != nil}
+	channelPlan := plan.ChannelPlan{Assignment: form.withCap(0), Pinned: pin != nil}
 	if pin != nil && len(pin.Sites) == 0 {
 		channelPlan.Assignment = pin.Assignment
 	}
@@ -78,12 +76,4 @@ func (p *Planner) buildChannelPlan(cut plan.Cut, channel *channelState) plan.Cha
 		}
 	}
 	return channelPlan
-}
-
-// findCommonCut returns the cut with the highest count, and previous in a tie.
-func findCommonCut(counts [plan.CutCount]int, previous plan.Cut) plan.Cut {
-	if highest := slices.Max(counts[:]); counts[previous] < highest {
-		return plan.Cut(slices.Index(counts[:], highest))
-	}
-	return previous
 }

@@ -40,7 +40,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	for _, node := range members.InRegion(cluster.RoleEdge, p.region) {
 		site := p.sites[node.Site]
 		if site == nil {
-			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1}, burstDelay: defaultBurstDelay}
+			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1}}
 			if rule, found := p.plan.EntryRules[node.Site]; found {
 				site.entryRule = &rule
 			}
@@ -146,6 +146,7 @@ func mergeReport(total, report *plan.ChannelReport) {
 	total.ReadyAge.Merge(report.ReadyAge)
 	total.EntryAge.Merge(report.EntryAge)
 	total.PlaylistAge.Merge(report.PlaylistAge)
+	total.ChunkAge.Merge(report.ChunkAge)
 }
 
 // addStageTime adds the stage times of report, which covers seconds, as times per second.

@@ -47,6 +47,8 @@ type simulation struct {
 	// Each edge node reports coreCount cores, and edgeCPUTime in each round.
 	coreCount   int
 	edgeCPUTime time.Duration
+	// hasPushViewers replaces the LL-HLS viewers. They and their chunks add to edgeCPUTime, at other costs than the model's.
+	hasPushViewers bool
 	// silentSite does not report.
 	silentSite string
 
@@ -142,6 +144,11 @@ func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 			watched = media.TrackAudio
 		}
 		channel.Viewers[watched], channel.HLSViewers = viewerCount, viewerCount
+		if s.hasPushViewers {
+			writeRate := map[uint8]int{0: 35, 100: 20, plan.WholeParts: 5}[channel.Active.ChunkMilliseconds]
+			channel.HLSViewers = 0
+			report.CPUTime += time.Duration(viewerCount*(150+16*writeRate)+30*writeRate) * time.Microsecond
+		}
 		if s.audience != nil {
 			s.audience.recordPlayback(viewerCount, watched, ladder)
 		}

@@ -10,8 +10,6 @@ import (
 const (
 	// linkHoldTime is how long a link counts as congested after it was.
 	linkHoldTime = 60 * time.Second
-	// burstDelayDecay is the weight with which burstDelay returns to its default.
-	burstDelayDecay = 0.02
 	// A congested link that carries saturatedShare of the declared backhaul is
 	// full, not faulty. The site then plans for saturationStep more traffic each round.
 	saturatedShare = 0.7
@@ -30,8 +28,6 @@ type siteState struct {
 	used           [siteDimensionCount]average
 	// extraTransit is the transit time beyond half a round trip, over all feeds.
 	extraTransit average
-	// burstDelay is the transit time that sending parts whole adds.
-	burstDelay float64
 	// feedCount follows len(feeds), and startRate the feeds that start in a round.
 	feedCount, startRate average
 	// entryRule is nil if new feeds start without a cap.
@@ -97,33 +93,18 @@ func (s *siteState) updateFault() {
 	}
 }
 
-// updateTransit fits Transit to the feeds that were measured at both ends of the
-// link. Cuts differ in transit only by whether parts are sent whole, so the
-// feeds in use also predict the cuts that are not.
+// updateTransit fits Transit to the feeds that were measured at both ends of the link.
 func (s *siteState) updateTransit(weight float64) {
-	var streamed, whole ratio
+	var extra ratio
 	for _, feed := range s.feeds {
-		if feed.sample.ReadyAge.Count == 0 || feed.channel.sample.RelayAge.Count == 0 || feed.sample.Upstream == "" || feed.sample.Moving {
-			continue
-		}
-		extra := feed.readyAge.estimateP99() - feed.channel.relayAge.estimateP99() - s.RoundTrip/2
-		if feed.sample.Active.Cut.IsRegional(plan.StagePackage) {
-			whole.add(extra-s.burstDelay, 1)
-		} else {
-			streamed.add(extra, 1)
+		if feed.sample.ReadyAge.Count > 0 && feed.channel.sample.RelayAge.Count > 0 && feed.sample.Upstream != "" && !feed.sample.Moving {
+			extra.add(feed.readyAge.estimateP99()-feed.channel.relayAge.estimateP99()-s.RoundTrip/2, 1)
 		}
 	}
-	if count := streamed.denominator + whole.denominator; count > 0 {
-		s.extraTransit.update(max((streamed.numerator+whole.numerator)/count, 0), min(2*weight, 1))
+	if extra.denominator > 0 {
+		s.extraTransit.update(max(extra.get(), 0), min(2*weight, 1))
 	}
-	// A difference between few feeds, or behind a congested link that sheds some
-	// of them, says more about those feeds than about their cuts.
-	const halfConfidenceCount = 30
-	if smaller := min(streamed.denominator, whole.denominator); !s.Congested {
-		s.burstDelay += weight * smaller / (smaller + halfConfidenceCount) * (whole.get() - streamed.get())
-	}
-	s.burstDelay += burstDelayDecay * (defaultBurstDelay - s.burstDelay)
-	s.setTransit(s.extraTransit.value, s.burstDelay)
+	s.Transit = s.RoundTrip/2 + s.extraTransit.value
 }
 
 // updateSwitchRate leaves out the switches that a congested link forces.
@@ -145,7 +126,7 @@ func (s *siteState) calibrate(snapshot *Snapshot, weight float64) float64 {
 	for _, feed := range s.feeds {
 		// A show that is only reserved causes no traffic yet.
 		if feed.reservedViewers == 0 || feed.audience.value > 0 {
-			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, feed.computeDemand(feed.Current.RenditionCap), feed.Current.Cut) {
+			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, feed.computeDemand(feed.Current.RenditionCap), getForm(feed.Current)) {
 				modelled[dimension] += use
 			}
 		}

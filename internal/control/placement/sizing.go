@@ -13,7 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// The assumed cost of serving one viewer over TLS, in cores and bytes.
+// The assumed cost of serving one viewer whole parts over TLS, in cores and bytes.
 const (
 	pushViewerCPU, hlsViewerCPU       = 0.00025, 0.0006
 	pushViewerMemory, hlsViewerMemory = 40e3, 64e3
@@ -160,7 +160,7 @@ func describeSite(description topology.Site, viewers, hlsShare float64) Site {
 		{Limit: description.BackhaulMbps * 1e6},
 	}
 	site.Viewers.Limit, site.Egress.Limit = float64(description.MaxViewers)*nodes, description.EgressMbps*1e6
-	site.setTransit(0, defaultBurstDelay)
+	site.Transit = site.RoundTrip / 2
 	return site
 }
 

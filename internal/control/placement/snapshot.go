@@ -1,4 +1,4 @@
-// Package placement decides where each channel's stages run and which renditions
+// Package placement decides where each channel's stages run, whether its frames are streamed, and which renditions
 // cross each site's backhaul. It does no I/O and reads no clock.
 //
 // A Planner turns the nodes' reports into a Snapshot, finds the best assignment
@@ -31,7 +31,7 @@ type Snapshot struct {
 	// ForbidsCaps excludes every option that adds a rendition cap.
 	ForbidsCaps bool
 	// MoveCost is charged for each viewer, and once more, when a feed changes its
-	// cut, and again when it changes its cap.
+	// form, and again when it changes its cap.
 	MoveCost float64
 }
 
@@ -74,8 +74,8 @@ type Site struct {
 	// SwitchRate is how often a viewer changes its rendition, per second.
 	SwitchRate float64
 	// Transit is the p99 time from the regional node until the site can serve a
-	// part, for each cut.
-	Transit [plan.CutCount]float64
+	// part.
+	Transit float64
 	Feeds   []Feed
 }
 
@@ -113,11 +113,11 @@ type Feed struct {
 	PlayerBuffer      float64
 
 	Current plan.Assignment
-	// KeepCut and KeepCap exclude the options that differ from Current.
-	KeepCut, KeepCap bool
-	// FixedCut, if HasFixedCut, is the cut that a fixed strategy requires.
-	HasFixedCut bool
-	FixedCut    plan.Cut
+	// KeepForm and KeepCap exclude the options that differ from Current.
+	KeepForm, KeepCap bool
+	// FixedForm, if HasFixedForm, is the form that a fixed strategy requires.
+	HasFixedForm bool
+	FixedForm    Form
 }
 
 func (f *Feed) countViewers() (count float64) {

@@ -82,11 +82,11 @@ func (p *Planner) moveFeed(now time.Time, site *siteState, feed *feedState, targ
 	result.Moves = append(result.Moves, Move{
 		Time: now, Region: p.region, Channel: feed.Channel.ID, Site: site.Name, From: feed.Current, To: target, Reason: reason,
 		Viewers:       int(feed.countViewers() + 0.5),
-		PredictedFrom: roundTenth(feed.predictPlayout(&site.Site, feed.Current.Cut).push),
-		PredictedTo:   roundTenth(feed.predictPlayout(&site.Site, target.Cut).push),
+		PredictedFrom: roundTenth(feed.predictPlayout(&site.Site, getForm(feed.Current)).push),
+		PredictedTo:   roundTenth(feed.predictPlayout(&site.Site, getForm(target)).push),
 	})
-	if feed.forecast = 0; target.Cut != feed.Current.Cut {
-		feed.forecast = feed.Upstream + site.Transit[target.Cut]
+	if feed.forecast = 0; getForm(target) != getForm(feed.Current) {
+		feed.forecast = feed.Upstream + site.Transit
 	}
 	feed.isPlaced = true
 	feed.Current, feed.reason, feed.movedAt, feed.audienceAtMove = target, reason, now, feed.countViewers()
@@ -117,11 +117,11 @@ func (p *Planner) restrictOptions(now time.Time) {
 			feed := &site.Feeds[index]
 			isPinned, isDwelling := state.channel.pin.appliesTo(site.Name), hasDwell && now.Sub(state.movedAt) < dwellTime
 			feed.Current = state.Current
-			feed.KeepCut = isPinned || isDwelling || !state.isPlaced || len(feed.Channel.Ladder) == 0
-			feed.KeepCap = feed.KeepCut && (isPinned || !state.hasSurged() && !state.isReleased())
+			feed.KeepForm = isPinned || isDwelling || !state.isPlaced || len(feed.Channel.Ladder) == 0
+			feed.KeepCap = feed.KeepForm && (isPinned || !state.hasSurged() && !state.isReleased())
 		}
 		if p.strategy != "" {
-			p.snapshot.fixCuts(p.strategy, &site.Site)
+			p.snapshot.fixForms(p.strategy, &site.Site)
 		}
 	}
 }
@@ -226,7 +226,8 @@ func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 // itself is worse off afterwards.
 func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice bool) Reason {
 	feed := &site.Feeds[next.feed]
-	if !feed.allowsCut(feed.Current.Cut) {
+	current, target := getForm(feed.Current), getForm(next.target)
+	if !feed.allowsForm(current) {
 		return ReasonStrategy
 	}
 	if isSacrifice {
@@ -239,11 +240,11 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 	switch budget := feed.Channel.Budget; {
 	case next.target.RenditionCap < feed.Current.RenditionCap:
 		return ReasonQuality
-	case feed.predictPlayout(site, next.target.Cut).computeLateShare(budget) < feed.predictPlayout(site, feed.Current.Cut).computeLateShare(budget):
+	case feed.predictPlayout(site, target).computeLateShare(budget) < feed.predictPlayout(site, current).computeLateShare(budget):
 		return ReasonBudget
 	case site.Congested && feed.Current.Cut == plan.CutAllEdge:
 		return ReasonCongestion
-	case next.change.Dot(&floorPrices) < 0 && site.Transit[next.target.Cut] >= site.Transit[feed.Current.Cut]:
+	case next.change.Dot(&floorPrices) < 0 && target.getFillTime() >= current.getFillTime():
 		return ReasonSavings
 	}
 	return ReasonDelay

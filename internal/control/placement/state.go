@@ -46,6 +46,7 @@ type feedState struct {
 	renditionShares                  [media.MaxRenditions]average
 	hlsShare, lastMile, playerBuffer average
 	entryAge, readyAge, playlistAge  delayEstimate
+	chunkAge                         delayEstimate
 	playback                         feedPlayback
 	// stageTime is in milliseconds per second.
 	stageTime [plan.StageCount]average
@@ -54,7 +55,7 @@ type feedState struct {
 	movedAt        time.Time
 	audienceAtMove float64
 	reason         Reason
-	// forecast is the ready age that was predicted for the last change of cut,
+	// forecast is the ready age that was predicted for the last change of form,
 	// until it has been compared with the measurement.
 	forecast float64
 
@@ -127,6 +128,7 @@ func (f *feedState) update(weight float64, congested bool) {
 	f.entryAge.update(f.sample.EntryAge, weight)
 	f.readyAge.update(f.sample.ReadyAge, weight)
 	f.playlistAge.update(f.sample.PlaylistAge, weight)
+	f.chunkAge.update(f.sample.ChunkAge, weight)
 	for stage, duration := range f.sample.StageTime {
 		f.stageTime[stage].update(toMilliseconds(duration), weight)
 	}
@@ -178,7 +180,7 @@ func (f *feedState) describe(site *Site) {
 	}
 	f.HLSShare, f.LastMileRoundTrip, f.PlayerBuffer = f.hlsShare.value, f.lastMile.value, f.playerBuffer.value
 	if f.Upstream = f.channel.relayAge.estimateP99(); f.channel.sample.RelayAge.Count == 0 {
-		f.Upstream = max(f.readyAge.estimateP99()-site.Transit[f.Current.Cut], 0)
+		f.Upstream = max(f.readyAge.estimateP99()-site.Transit, 0)
 	}
 }
 

@@ -53,6 +53,8 @@ type SiteStatus struct {
 	// FeedsByCut counts the site's channels by cut, and CappedFeeds those with a rendition cap.
 	FeedsByCut  [plan.CutCount]int `json:"feeds_by_cut"`
 	CappedFeeds int                `json:"capped_feeds"`
+	// DelayedFeeds counts those whose frames are collected into longer chunks or whole parts.
+	DelayedFeeds int `json:"delayed_feeds"`
 	Playback
 }
 
@@ -79,7 +81,7 @@ type FeedStatus struct {
 	Upstream string          `json:"upstream"`
 	// Reason is that of the last move, or "default" if there was none.
 	Reason Reason `json:"reason"`
-	// Dwell is the time for which the controller will not change the cut.
+	// Dwell is the time for which the controller will not change the form.
 	Dwell int64 `json:"dwell_ms"`
 	Playback
 	Stages []StageStatus `json:"stages"`
@@ -88,16 +90,18 @@ type FeedStatus struct {
 	Waterfall []Hop `json:"waterfall"`
 	// HLSDelay estimates the p99 in a stock LL-HLS player. It is nil if no watched part has reached the site.
 	HLSDelay *float64 `json:"hls_delay_ms"`
-	// Options has the prediction for each cut under the current rendition cap.
+	// Options has the prediction for each cut under the current rendition cap and chunk length.
+	// Forms has it for each form that the solver chooses from.
 	Options         []OptionStatus `json:"options"`
+	Forms           []OptionStatus `json:"forms"`
 	PredictionError float64        `json:"prediction_error_ms"`
 	Gain            Gain           `json:"gain"`
 }
 
-// Gain is what a feed's assignment is predicted to save, against every stage on the
-// regional node with no rendition cap. A negative value is a cost.
+// Gain is what a feed's assignment is predicted to save, against whole parts with every stage on the
+// regional node and no rendition cap. A negative value is a cost.
 type Gain struct {
-	// Age is that of a part at the site, and Delay the p99 in our players.
+	// Age is that of the oldest frame of a chunk or part at the site, and Delay the p99 in our players.
 	Age         float64 `json:"age_ms"`
 	Delay       float64 `json:"delay_ms"`
 	EdgeCPU     float64 `json:"edge_cpu_cores"`
@@ -112,14 +116,15 @@ type StageStatus struct {
 	Delay float64 `json:"delay_ms"`
 }
 
-// OptionStatus is the prediction for one cut.
+// OptionStatus is the prediction for one form.
 type OptionStatus struct {
-	Cut          plan.Cut `json:"cut"`
-	Delay        float64  `json:"predicted_delay_ms"`
-	WithinBudget bool     `json:"within_budget"`
-	EdgeCPU      float64  `json:"edge_cpu_cores"`
-	MemoryBytes  int64    `json:"memory_bytes"`
-	Backhaul     int64    `json:"backhaul_bits_per_second"`
+	Cut               plan.Cut `json:"cut"`
+	ChunkMilliseconds uint8    `json:"chunk_ms"`
+	Delay             float64  `json:"predicted_delay_ms"`
+	WithinBudget      bool     `json:"within_budget"`
+	EdgeCPU           float64  `json:"edge_cpu_cores"`
+	MemoryBytes       int64    `json:"memory_bytes"`
+	Backhaul          int64    `json:"backhaul_bits_per_second"`
 }
 
 func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
@@ -161,6 +166,9 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 		if status.FeedsByCut[feed.Current.Cut]++; feed.Current.RenditionCap > 0 {
 			status.CappedFeeds++
 		}
+		if feed.Current.ChunkMilliseconds > 0 {
+			status.DelayedFeeds++
+		}
 	}
 	status.Playback = describePlayback(site.feeds...)
 	switch status.Problems = listProblems(site, status.Playback); {
@@ -200,7 +208,13 @@ func (f *feedState) estimatePlayout() playout { return f.estimatePlayoutOf(&f.Fe
 // estimatePlayoutOf is estimatePlayout for the viewers that audience describes.
 func (f *feedState) estimatePlayoutOf(audience *Feed) playout {
 	readyAge := f.readyAge.estimateP99()
-	measured := audience.computePlayout(readyAge)
+	measured := audience.computePlayout(readyAge, getForm(f.Current))
+	// Chunks stop without a move if a node or a link lacks capacity.
+	if frameAge, fillTime := f.chunkAge.estimateP99(), getForm(f.Current).getFillTime(); f.sample.ChunkAge.Count > 0 {
+		measured.push += frameAge - readyAge - fillTime
+	} else {
+		measured.push += partDuration - fillTime
+	}
 	if f.sample.PlaylistAge.Count > 0 {
 		measured.hls += max(f.playlistAge.estimateP99()-readyAge, 0)
 	}
@@ -231,7 +245,7 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
 		Playback: describePlayback(feed), Gain: p.snapshot.predictGain(site, &feed.Feed),
-		PredictionError: roundTenth(feed.Upstream + site.Transit[feed.Current.Cut] - readyAge),
+		PredictionError: roundTenth(feed.Upstream + site.Transit - readyAge),
 	}
 	if status.Reason == "" && feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
 		status.Reason = ReasonInherited
@@ -253,24 +267,30 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	if !feed.channel.pin.appliesTo(site.Name) {
 		status.Dwell = max(feed.movedAt.Add(dwellTime).Sub(p.measuredAt), p.holdUntil.Sub(p.measuredAt), 0).Milliseconds()
 	}
-	served := feed.computeDemand(feed.Current.RenditionCap)
 	for cut := range plan.Cut(plan.CutCount) {
-		use, predicted := p.snapshot.predictUse(site, &feed.Feed, served, cut), feed.predictPlayout(site, cut)
-		status.Options = append(status.Options, OptionStatus{
-			Cut: cut, Delay: roundTenth(predicted.push), WithinBudget: predicted.computeLateShare(feed.Channel.Budget) == 0,
-			EdgeCPU: use[dimensionCPU], MemoryBytes: int64(use[dimensionMemory]), Backhaul: int64(use[dimensionBackhaul]),
-		})
+		status.Options = append(status.Options, p.snapshot.describeOption(site, &feed.Feed, Form{cut, feed.Current.ChunkMilliseconds}))
+	}
+	for _, form := range solverForms {
+		status.Forms = append(status.Forms, p.snapshot.describeOption(site, &feed.Feed, form))
 	}
 	return status
 }
 
+func (s *Snapshot) describeOption(site *Site, feed *Feed, form Form) OptionStatus {
+	use, predicted := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), form), feed.predictPlayout(site, form)
+	return OptionStatus{
+		Cut: form.Cut, ChunkMilliseconds: form.ChunkMilliseconds, Delay: roundTenth(predicted.push), WithinBudget: predicted.computeLateShare(feed.Channel.Budget) == 0,
+		EdgeCPU: use[dimensionCPU], MemoryBytes: int64(use[dimensionMemory]), Backhaul: int64(use[dimensionBackhaul]),
+	}
+}
+
 func (s *Snapshot) predictGain(site *Site, feed *Feed) Gain {
-	cut := feed.Current.Cut
-	reference := s.predictUse(site, feed, feed.computeDemand(0), plan.CutAllRegional)
-	use := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), cut)
+	form := getForm(feed.Current)
+	reference := s.predictUse(site, feed, feed.computeDemand(0), formAllRegional)
+	use := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), form)
 	return Gain{
-		Age:     roundTenth(site.Transit[plan.CutAllRegional] - site.Transit[cut]),
-		Delay:   roundTenth(feed.predictPlayout(site, plan.CutAllRegional).push - feed.predictPlayout(site, cut).push),
+		Age:     roundTenth(formAllRegional.getFillTime() - form.getFillTime()),
+		Delay:   roundTenth(feed.predictPlayout(site, formAllRegional).push - feed.predictPlayout(site, form).push),
 		EdgeCPU: reference[dimensionCPU] - use[dimensionCPU], RegionalCPU: reference[dimensionRegionalCPU] - use[dimensionRegionalCPU],
 		Backhaul: int64(reference[dimensionBackhaul] - use[dimensionBackhaul]),
 	}

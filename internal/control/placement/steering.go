@@ -152,5 +152,5 @@ func (c *channelState) rateSite(site *steeringSite, share float64) float64 {
 // At worst, the way between the two leads through the regional site.
 func (f *Feed) isLateVia(site, target *Site) bool {
 	detour := (site.RoundTrip + target.RoundTrip) / 2
-	return f.computePlayout(f.Upstream+target.Transit[f.Current.Cut]+detour).computeLateShare(f.Channel.Budget-entryBand) > 0
+	return f.computePlayout(f.Upstream+target.Transit+detour, getForm(f.Current)).computeLateShare(f.Channel.Budget-entryBand) > 0
 }

@@ -6,63 +6,62 @@ import (
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/control/placement/solver"
-	"github.com/sobel-market/livedge/internal/control/plan"
 )
 
 // The fixed strategies that scenarios compare the solver with. Each fixes only the
-// cuts, and keeps the solver's rendition caps, entry rules, steering and safeguards.
+// forms, and keeps the solver's rendition caps, entry rules, steering and safeguards.
 const (
 	StrategyAllEdge     = "all-edge"
 	StrategyAllRegional = "all-regional"
-	// StrategyPopularFirst runs every stage at the edge for as many of a site's
-	// most popular channels as fit, and on the regional node for the others.
+	// StrategyPopularFirst streams as many of a site's most popular channels
+	// as fit, and sends the others in whole parts with every stage on the regional node.
 	StrategyPopularFirst = "most-popular-first"
 )
 
-// strategyCuts has the cut at which each strategy starts a feed.
-var strategyCuts = map[string]plan.Cut{
-	StrategyAllEdge:      plan.CutAllEdge,
-	StrategyAllRegional:  plan.CutAllRegional,
-	StrategyPopularFirst: plan.CutAllRegional,
+// strategyForms has the form in which each strategy starts a feed.
+var strategyForms = map[string]Form{
+	StrategyAllEdge:      formAllEdge,
+	StrategyAllRegional:  formAllRegional,
+	StrategyPopularFirst: formAllRegional,
 }
 
 // ValidateStrategy checks the name of a fixed strategy. The empty string selects the solver.
 func ValidateStrategy(strategy string) error {
-	if _, found := strategyCuts[strategy]; !found && strategy != "" {
+	if _, found := strategyForms[strategy]; !found && strategy != "" {
 		return fmt.Errorf("placement strategy %q must be empty, %s, %s or %s", strategy, StrategyAllEdge, StrategyAllRegional, StrategyPopularFirst)
 	}
 	return nil
 }
 
-// fixCuts requires of each feed of site the cut that strategy gives it.
-func (s *Snapshot) fixCuts(strategy string, site *Site) {
+// fixForms requires of each feed of site the form that strategy gives it.
+func (s *Snapshot) fixForms(strategy string, site *Site) {
 	for index := range site.Feeds {
-		site.Feeds[index].HasFixedCut, site.Feeds[index].FixedCut = true, strategyCuts[strategy]
+		site.Feeds[index].HasFixedForm, site.Feeds[index].FixedForm = true, strategyForms[strategy]
 	}
 	if strategy == StrategyPopularFirst {
 		for _, index := range s.selectPopularFeeds(site) {
-			site.Feeds[index].FixedCut = plan.CutAllEdge
+			site.Feeds[index].FixedForm = formFrames
 		}
 	}
 }
 
-// allowsCut reports whether f may be at cut after the next move.
-func (f *Feed) allowsCut(cut plan.Cut) bool {
-	if f.KeepCut {
-		return cut == f.Current.Cut
+// allowsForm reports whether f may have form after the next move.
+func (f *Feed) allowsForm(form Form) bool {
+	if f.KeepForm {
+		return form == getForm(f.Current)
 	}
-	return !f.HasFixedCut || cut == f.FixedCut
+	return !f.HasFixedForm || form == f.FixedForm
 }
 
-// selectPopularFeeds returns the indexes of the most popular feeds that fit at the edge.
+// selectPopularFeeds returns the indexes of the most popular feeds that the edge can stream.
 func (s *Snapshot) selectPopularFeeds(site *Site) []int {
 	order, increases := make([]int, len(site.Feeds)), make([]solver.Vector, len(site.Feeds))
 	var total solver.Vector
 	for index := range site.Feeds {
 		feed := &site.Feeds[index]
 		served := feed.computeDemand(feed.Current.RenditionCap)
-		order[index], increases[index] = index, s.predictUse(site, feed, served, plan.CutAllEdge)
-		for dimension, use := range s.predictUse(site, feed, served, plan.CutAllRegional) {
+		order[index], increases[index] = index, s.predictUse(site, feed, served, formFrames)
+		for dimension, use := range s.predictUse(site, feed, served, formAllRegional) {
 			total[dimension] += use
 			increases[index][dimension] -= use
 		}

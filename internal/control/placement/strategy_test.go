@@ -14,7 +14,7 @@ import (
 func TestFixedStrategiesCapAndSteerAsTheSolverDoes(t *testing.T) {
 	t.Parallel()
 	const channelCount, backhaul = 200, 150e6
-	for strategy, cut := range strategyCuts {
+	for strategy, form := range strategyForms {
 		s := newSimulationWithSites(t, 0, listEqualSites(backhaul), config.Testing{PlacementStrategy: strategy})
 		s.run(5)
 		s.channelCount, s.audience = channelCount, newAudience(channelCount)
@@ -26,8 +26,8 @@ func TestFixedStrategiesCapAndSteerAsTheSolverDoes(t *testing.T) {
 		}
 		require.Positive(t, steeredCount, strategy)
 		for id, assignment := range s.sites[0].active {
-			if assignment.Cut != plan.CutAllEdge || strategy != StrategyPopularFirst {
-				require.Equal(t, cut, assignment.Cut, "cut of %s under %s", id, strategy)
+			if getForm(assignment) != formFrames || strategy != StrategyPopularFirst {
+				require.Equal(t, form, getForm(assignment), "form of %s under %s", id, strategy)
 			}
 		}
 	}
@@ -63,12 +63,12 @@ func TestReportedCoresApplyUnlessALimitIsDeclared(t *testing.T) {
 func TestGainComparesWithAllRegionalAndNoCap(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 3, cluster.Capacity{}, config.Testing{})
-	s.pins["ch1"] = &Pin{Assignment: plan.Assignment{Cut: plan.CutAllRegional}}
-	s.pins["ch2"] = &Pin{Assignment: plan.Assignment{Cut: plan.CutAllRegional, RenditionCap: 1}}
+	s.pins["ch1"] = &Pin{Assignment: formAllRegional.withCap(0)}
+	s.pins["ch2"] = &Pin{Assignment: formAllRegional.withCap(1)}
 	s.run(10)
 	atDefault := s.planner.DescribeChannel("ch0").Sites[0].Gain
-	require.InDelta(t, defaultBurstDelay, atDefault.Age, 1)
-	require.Zero(t, atDefault.Delay, "both cuts arrive within the minimum delay")
+	require.InDelta(t, partDuration-frameDuration, atDefault.Age, 0.1)
+	require.InDelta(t, partDuration-frameDuration, atDefault.Delay, 0.1)
 	require.Negative(t, atDefault.EdgeCPU)
 	require.Positive(t, atDefault.RegionalCPU)
 	require.Zero(t, s.planner.DescribeChannel("ch1").Sites[0].Gain)

@@ -43,6 +43,12 @@ func (f *feedState) buildWaterfall(stages []StageStatus, played *float64) []Hop 
 			return []Hop{}
 		}
 	}
+	// A chunk is as old at each hop as a part's end, or younger if it needs no save or passes the hop sooner.
+	fillTime, lead := float64(partDuration), 0.0
+	if f.sample.ChunkAge.Count > 0 && f.sample.ReadyAge.Count > 0 {
+		fillTime, lead = max(f.chunkAge.peak.value-ready, 0), max(ready-f.chunkAge.peak.value, 0)
+		ready -= lead
+	}
 	w, stageDelays := waterfall{}, map[string]float64{}
 	for _, stage := range stages {
 		stageDelays[stage.Tier] += stage.Delay
@@ -56,17 +62,17 @@ func (f *feedState) buildWaterfall(stages []StageStatus, played *float64) []Hop 
 		}
 	}
 	channel := f.channel
-	w.addHop("part", partDuration)
+	w.addHop("part", fillTime)
 	w.addLink("host_uplink", channel.uplink.peak.value, channel.sample.Uplink.Count > 0)
 	// A save needs a round trip, so equal ages mean that both estimates are at their limit.
-	w.addLink("save", channel.savedAge.peak.value, channel.sample.SavedAge.Count > 0 && channel.savedAge.peak.value > w.reached)
-	w.addLink("link_to_region", channel.relayAge.peak.value, channel.sample.RelayAge.Count > 0)
+	w.addLink("save", channel.savedAge.peak.value-lead, channel.sample.SavedAge.Count > 0 && channel.savedAge.peak.value-lead > w.reached)
+	w.addLink("link_to_region", channel.relayAge.peak.value-lead, channel.sample.RelayAge.Count > 0)
 	addStages("regional")
 	w.addLink("link_to_site", w.arrival, true)
 	addStages("edge")
 	lastMile := f.LastMileRoundTrip / 2
-	if w.addHop("last_mile", lastMile); played != nil && *played >= partDuration+ready+lastMile {
-		w.addHop("player", *played-partDuration-ready-lastMile)
+	if w.addHop("last_mile", lastMile); played != nil && *played >= fillTime+ready+lastMile {
+		w.addHop("player", *played-fillTime-ready-lastMile)
 	}
 	return w.hops
 }
