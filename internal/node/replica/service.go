@@ -117,6 +117,8 @@ type Service struct {
 	// waiters has a channel to close at the next status change of each channel.
 	waiters    map[string]chan struct{}
 	isStopping bool
+	// wasDiskSlow is Health.TooSlowForChunks at the last tick, and refusesChunks is true if it was so at the one before too.
+	wasDiskSlow, refusesChunks bool
 	// leavingSince is when the node was first seen to be leaving, or zero.
 	leavingSince time.Time
 	// cutoff is the time, in Unix milliseconds, before which parts have expired.
@@ -228,9 +230,11 @@ func (s *Service) tick() {
 	s.lock()
 	defer s.unlock()
 	s.updatePeers()
+	// After a pause of the process, the queues look old for one tick.
+	s.refusesChunks, s.wasDiskSlow = health.TooSlowForChunks && s.wasDiskSlow, health.TooSlowForChunks
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DelaysHandovers: s.updateHandoverDelay(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
-		EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
+		RefusesChunks: s.refusesChunks, EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
 		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})
 	s.machine.Tick(time.Since(s.startedAt))

@@ -63,7 +63,7 @@ func (e *streamingEffects) Send(to string, message link.Message) { e.env.Transpo
 func (e *streamingEffects) Now() time.Time { return e.env.Transport.Now() }
 
 func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
-	return e.store.EnqueueChunk(sequence, encoded)
+	return !e.refusesChunks && e.store.EnqueueChunk(sequence, encoded)
 }
 
 func (e *streamingEffects) Deliver(from string, header, payload []byte) {

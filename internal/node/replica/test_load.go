@@ -19,7 +19,7 @@ func (s *Service) IgnoreTestLoad(isRunning func(name string) bool) {
 	}
 	s.getDiskHealth = func() store.Health {
 		health := s.store.GetHealth()
-		health.IndexLag, health.MediaLag, health.BacklogBytes = 0, 0, 0
+		health.IndexLag, health.MediaLag, health.BacklogBytes, health.TooSlowForChunks = 0, 0, 0, false
 		return health
 	}
 }

@@ -43,6 +43,8 @@ type NodeState struct {
 	DelaysHandovers bool
 	// DiskFull reports that video is refused for lack of space, and DiskBehind that live parts are queued.
 	DiskFull, DiskBehind bool
+	// RefusesChunks reports that the disk is too slow for the chunk log.
+	RefusesChunks bool
 	// EntryLag and VideoLag are the age of the oldest unflushed entry and part of a lowest rendition.
 	EntryLag, VideoLag time.Duration
 	// Lag is how late the event loop runs.

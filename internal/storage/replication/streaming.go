@@ -20,7 +20,7 @@ const (
 func (m *Machine) updateStreamingShare(elapsed time.Duration) {
 	utilization := m.cpu.getLiveUtilization()
 	switch {
-	case utilization > maxStreamingUtilization, m.isSaturated(), m.isShedding(), m.node.DiskFull, m.node.DiskBehind, m.node.VideoLag > slowDiskLag:
+	case utilization > maxStreamingUtilization, m.isSaturated(), m.isShedding(), m.node.DiskFull, m.node.RefusesChunks:
 		m.unstreamedShare = min(m.unstreamedShare+elapsed.Seconds()/streamingShedTime.Seconds(), 1)
 	case utilization < resumeStreamingUtilization:
 		m.unstreamedShare = max(m.unstreamedShare-elapsed.Seconds()/streamingRecoveryTime.Seconds(), 0)

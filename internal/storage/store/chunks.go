@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -14,13 +15,22 @@ var chunkSettings = logSettings{
 	name: "chunks", queueLimit: 32 << 20, commitInterval: 2 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true,
 }
 
-// maxChunkLag is the wait of a queued chunk from which others are refused, because their parts would be as fast.
-const maxChunkLag = 200 * time.Millisecond
+// maxChunkDelay is the wait of a live write in any log from which the disk has no time for chunks. They only shorten the delay, so parts go first.
+const maxChunkDelay = 100 * time.Millisecond
 
-// EnqueueChunk queues a write of kind replication.WriteChunk without blocking. sequence must rise with
-// each call. It returns false if the disk has no room for the write or is too slow.
+// isTooSlowForChunks reports whether a live write of any log has waited maxChunkDelay.
+func (s *Store) isTooSlowForChunks() bool {
+	return slices.ContainsFunc([]*partLog{s.indexLog, s.mediaLog, s.chunkLog}, func(log *partLog) bool {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		return log.queue.getLiveDelay(time.Now()) > maxChunkDelay
+	})
+}
+
+// EnqueueChunk queues a write of kind replication.WriteChunk without blocking. sequence must rise with each
+// call. It returns false if the disk has no room for the write. The caller heeds Health.TooSlowForChunks.
 func (s *Store) EnqueueChunk(sequence uint64, encoded []byte) bool {
-	if lag, _ := s.chunkLog.getDelays(); lag > maxChunkLag || !s.hasRoom(media.TrackVideo0) {
+	if !s.hasRoom(media.TrackVideo0) {
 		return false
 	}
 	// The slot keeps the write from being taken for an entry.

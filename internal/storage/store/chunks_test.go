@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func (s *runningStore) commitChunk(sequence uint64) {
@@ -48,4 +51,24 @@ func TestFullDiskRefusesChunks(t *testing.T) {
 	s := startStore(t, buildOptions(t.TempDir()))
 	s.SetFault(Fault{Full: true})
 	require.False(t, s.EnqueueChunk(1, []byte{1}))
+}
+
+func TestChunksDoNotCountAsTheOverheadOfTheDisk(t *testing.T) {
+	sizer := commitSizer{limit: maxBatchBytes}
+	sizer.observeShared(400_000, 200*time.Millisecond)
+	sizer.observeShared(20_000, 160*time.Millisecond)
+	require.Zero(t, sizer.getLimit())
+	sizer.observe(20_000, 10*time.Millisecond)
+	require.InDelta(t, 84_000, sizer.getLimit(), 1000, "what the disk transfers in minTransferTime")
+}
+
+func TestDiskIsTooSlowForChunksWhileAPartWaits(t *testing.T) {
+	s := startStore(t, buildOptions(t.TempDir()))
+	s.SetFault(Fault{FlushDelayMilliseconds: 60_000})
+	require.False(t, s.GetHealth().TooSlowForChunks)
+	require.True(t, s.Enqueue(buildWrite(media.TrackVideo0, 0), PriorityLowestRendition))
+	require.Eventually(t, func() bool { return s.GetHealth().TooSlowForChunks }, 10*time.Second, 10*time.Millisecond)
+	s.SetFault(Fault{})
+	<-s.flushed
+	require.False(t, s.GetHealth().TooSlowForChunks)
 }

@@ -219,8 +219,13 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 		if isQueueTaken {
 			nextCommitAt = startedAt.Add(l.commitInterval)
 		}
+		chunkLag, _ := l.store.chunkLog.getDelays()
 		if err := l.commit(ctx, batch, urgentCount, &buffers); err == nil {
-			sizer.observe(sumPayloadSizes(batch), time.Since(startedAt))
+			if laterChunkLag, _ := l.store.chunkLog.getDelays(); l != l.store.chunkLog && max(chunkLag, laterChunkLag) > 0 {
+				sizer.observeShared(sumPayloadSizes(batch), time.Since(startedAt))
+			} else {
+				sizer.observe(sumPayloadSizes(batch), time.Since(startedAt))
+			}
 			onFlushed(batch)
 		} else if !errors.Is(err, context.Canceled) {
 			return fmt.Errorf("write the %s log in %s: %w", l.name, l.store.options.Directory, err)

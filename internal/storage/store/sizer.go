@@ -34,6 +34,14 @@ func (c *commitSizer) getLimit() int {
 // getTransferBudget lets a disk with a large overhead reach half of its throughput.
 func (c *commitSizer) getTransferBudget() time.Duration { return max(minTransferTime, c.overhead) }
 
+// observeShared is observe for a commit that shared the disk with one of the chunk log. If it
+// is the minimal one and slow, it does not show the overhead, so the next commit is minimal too.
+func (c *commitSizer) observeShared(size int, duration time.Duration) {
+	if c.slowDuration == 0 || duration <= minTransferTime {
+		c.observe(size, duration)
+	}
+}
+
 // observe records a commit of size payload bytes.
 func (c *commitSizer) observe(size int, duration time.Duration) {
 	switch {

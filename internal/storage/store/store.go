@@ -215,6 +215,8 @@ type Health struct {
 	IndexLag, MediaLag time.Duration
 	// BacklogBytes is what is queued while the disk is behind: any write has waited for 700 ms. Otherwise it is 0.
 	BacklogBytes int
+	// TooSlowForChunks reports that chunks would delay parts.
+	TooSlowForChunks bool
 }
 
 // GetHealth returns the current state of the disk.
@@ -223,6 +225,6 @@ func (s *Store) GetHealth() Health {
 	mediaLag, mediaBacklog := s.mediaLog.getDelays()
 	return Health{
 		UsedBytes: s.usedBytes.Load(), CapacityBytes: s.capacityBytes.Load(), Full: !s.hasRoom(media.TrackVideo0),
-		IndexLag: indexLag, MediaLag: mediaLag, BacklogBytes: indexBacklog + mediaBacklog,
+		IndexLag: indexLag, MediaLag: mediaLag, BacklogBytes: indexBacklog + mediaBacklog, TooSlowForChunks: s.isTooSlowForChunks(),
 	}
 }
