@@ -1,7 +1,7 @@
 // Plays spans on a media element. Audio is the master clock and is never re-timed.
 import type { ClusterClock } from "./clock.js";
 import { type DisplaySize, FILLER_INIT } from "./fmp4.js";
-import { MAX_DELAY, Pacer } from "./pacer.js";
+import { MAX_DELAY, MAX_TARGET, Pacer } from "./pacer.js";
 import { TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
 import { type AudioSpan, TOLERANCE } from "./span.js";
 import { TrackBuffer } from "./track-buffer.js";
@@ -390,12 +390,14 @@ export class Playout {
         this.#isPositioned = true;
         this.#seekTo(first);
       }
-      // A link that needs a reserve would take long to deliver its backlog.
-      const hasVideo = (video.at(-1)?.end ?? -Infinity) - Math.max(position, first) >= MIN_JOIN_VIDEO;
+      // A link that needs a reserve would take long to deliver its backlog, so playback starts behind its target.
+      const covered = Math.min(position, (video.at(-1)?.end ?? -Infinity) - MIN_JOIN_VIDEO);
+      const startsEarly =
+        !this.isLive && this.pacer.reserve > 0 && covered >= Math.max(first, this.#findTargetPosition(now, newest, MAX_TARGET));
+      if (startsEarly) position = covered;
       const isReady =
         now >= this.startTime &&
-        (this.isLive || (this.pacer.reserve > 0 && hasVideo)) &&
-        this.#findTargetPosition(now, newest, this.pacer.minTarget) > first;
+        (startsEarly || (this.isLive && this.#findTargetPosition(now, newest, this.pacer.minTarget) > first));
       if (!isReady && now < Math.max(this.#joinTime + JOIN_DEADLINE, this.#waitingSince + MIN_JOIN_WAIT)) return;
       if (position - first < MIN_SKIP / 3 && first < newest.end) position = first;
     }

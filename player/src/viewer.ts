@@ -475,12 +475,18 @@ export class Viewer implements RouterHost {
       [this.nextAudio, this.#lastAudio] = [span.index + 1, span];
     }
     if (frames) this.#addAudio(now, frames);
-    // A video stream that is silent while audio arrives has stalled.
-    const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
-    const lag = now - Math.max(video?.meter.readTime ?? now, this.audioResumeTime);
-    if (video && this.#isAudioDelayedBy(now, video, span)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
-    else if (video && (video.state || lag >= ANSWER_TIMEOUT)) this.#observeBacklog(now, video, lag, NO_TRANSFER);
+    // A check at each chunk would keep the ladder from confirming a slow transfer.
+    if (isNewPart) this.#checkVideoStream(now, span);
     this.update(now);
+  }
+
+  /** A video stream that is silent while audio arrives has stalled. */
+  #checkVideoStream(now: number, audio: AudioSpan): void {
+    const video = this.router.streams.find(({ role, hasAudio }) => role === "active" && !hasAudio);
+    if (!video) return;
+    const lag = now - Math.max(video.meter.readTime, this.audioResumeTime);
+    if (this.#isAudioDelayedBy(now, video, audio)) this.#observeBacklog(now, video, MAX_VIDEO_LAG, NO_TRANSFER);
+    else if (video.state || lag >= ANSWER_TIMEOUT) this.#observeBacklog(now, video, lag, NO_TRANSFER);
   }
 
   /** Passes a span of a live stream to the pacer, unless the join's backlog has delayed it. */
@@ -539,7 +545,9 @@ export class Viewer implements RouterHost {
     if (isSwitch && stream.maxVideo > 0 && span.track > stream.maxVideo)
       playout.startTime ||= now + source.clock.roundTrip + SWITCH_MARGIN;
     const frames = cursor.advance(stream, span, isSwitch);
-    if (stream.isLive && hasFrames && this.#lastAudio && span.track === cursor.track) {
+    // Playback must not outrun a backlog from which it plays.
+    const isPlayed = playout.isPlaying && frames !== undefined && frames.start > playout.position;
+    if ((stream.isLive || isPlayed) && hasFrames && this.#lastAudio && span.track === cursor.track) {
       playout.isLive = true;
       this.#observeArrival(now, span, this.#lastAudio.captureTime + span.start - this.#lastAudio.start, hasWaited);
     }
