@@ -118,7 +118,7 @@ func (c *coordinator) runMove(ctx context.Context, move scenario.Move) {
 				if move.Cut == nil {
 					return c.cluster.CallAPI(ctx, http.MethodDelete, path, nil, nil)
 				}
-				return c.cluster.CallAPI(ctx, http.MethodPut, path, map[string]int{"cut": *move.Cut}, nil)
+				return c.cluster.CallAPI(ctx, http.MethodPut, path, map[string]int{"cut": *move.Cut, "chunk_ms": move.ChunkMilliseconds}, nil)
 			})
 		})
 	}

@@ -226,6 +226,8 @@ type Move struct {
 	Over time.Duration `json:"over"`
 	// Cut is the number of stages on the regional node. Nil removes the pin.
 	Cut *int `json:"cut"`
+	// ChunkMilliseconds is as in plan.Assignment.
+	ChunkMilliseconds int `json:"chunk_ms,omitempty"`
 	// Channels are the names of channel groups. The default is every group.
 	Channels []string `json:"channels,omitempty"`
 }

@@ -143,6 +143,7 @@ func (s *Scenario) validate() error {
 		if move.Cut != nil {
 			requireRange(v, "cut", *move.Cut, 0, plan.CutCount-1)
 		}
+		requireRange(v, "chunk_ms", move.ChunkMilliseconds, 0, plan.WholeParts)
 	}
 	for index, threshold := range s.Thresholds {
 		s.validateThreshold(v.enter("thresholds", index), threshold)
