@@ -220,6 +220,18 @@ func TestViewerMovesToASlowerEdgeWithoutAStall(t *testing.T) {
 	}
 }
 
+func TestViewerMovesToAnEdgeThatPausesAfterItsFirstChunks(t *testing.T) {
+	testChunks(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		v.show.edges["a"].isDraining.Store(true)
+		time.Sleep(350 * time.Millisecond)
+		v.show.edges["b"].suspension.Store(&[2]time.Time{time.Now(), time.Now().Add(300 * time.Millisecond)})
+		v.finish(3 * time.Second)
+		assertGapAtMost(t, 0, v.audio)
+		assertGapAtMost(t, 0, v.video)
+	})
+}
+
 func TestViewerReportsFramesThatAnEdgeRepeats(t *testing.T) {
 	testChunks(t, func(t *testing.T, v *viewing) {
 		v.show.edges["a"].repeatsFrame = true

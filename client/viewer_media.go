@@ -244,9 +244,10 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 		const countedDuration = 9 * media.AudioFrameSamples * time.Second / 48000
 		v.audioDrift += (span.End - span.Start) * (ladder.PartDuration - countedDuration) / ladder.PartDuration
 	}
-	// A video stream that is silent while audio arrives has stalled.
+	// A video stream that is silent while audio arrives has stalled. A report without progress
+	// restarts the confirmation of a slow transfer, so it must not come with every chunk.
 	if video := v.streams.find(func(other *viewerStream) bool { return other.role == roleActive && !other.audio }); video != nil {
-		if lag := now - max(time.Duration(video.meter.readTime.Load()), v.audioResumeTime); video.answered || lag >= answerTimeout {
+		if lag := now - max(time.Duration(video.meter.readTime.Load()), v.audioResumeTime); video.answered && (!part.isChunk || lag >= ladder.PartDuration) || lag >= answerTimeout {
 			v.observeBacklog(now, video, lag, transfer{})
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	noVideo = media.TrackIndex
 	// maxRetiredDuration closes a stream whose replacement does not catch up.
 	maxRetiredDuration = 5 * time.Second
+	// A link with spare capacity keeps the streams of the previous edge for minMoveOverlap. The new
+	// edge may deliver its first chunks in time, and then pause while it fetches the channels of other viewers.
+	minMoveOverlap = time.Second
 	// minReplacementMargin is the buffer at which a slower stream can replace a faster one.
 	minReplacementMargin = 50 * time.Millisecond
 )
@@ -189,6 +192,9 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 	v.streams.close(func(stream *viewerStream) bool {
 		isReplaced := (hasAudio || !stream.audio) && (hasVideo || stream.video == noVideo)
 		since := stream.roleTime
+		if v.hasChunks && stream.edge.URL != v.route.edge.URL && now-since < minMoveOverlap && !v.ladder.IsConstrained(now) {
+			isReplaced = false
+		}
 		if video != noVideo && stream.video != noVideo && stream.video == v.videoTrack && video != v.videoTrack {
 			// The replacement waits for a keyframe, which may be any time away.
 			since = max(since, v.videoTime)

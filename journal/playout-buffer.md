@@ -60,4 +60,5 @@ With sessions of 45 s, 1% of the time is 450 ms of each. In the first run, a ten
 
 - A viewer waited 1.4 to 1.8 s for the origin before it hedged, and relied on about 500 ms of buffer to keep the silence under 2 s. The wait is now 1 to 1.4 s plus what was buffered.
 - After a move to a slower edge, or to one without chunks, closing the old stream stalled the viewer. The target now follows the new stream's arrivals while the old one still delivers, and the old one closes once the buffer covers them.
+- In `rolling-restart.yaml`, viewers stalled at every second edge restart, 148 s in all. Their new edge had just started, delivered its first chunks in time, and then paused for 250 ms while it fetched all other channels. The old streams now stay for 1 s unless the link is constrained. In a reproduction with two sites, that restart cost 9 s before and none after.
 - Over LL-HLS, failover left video out for 514 ms where a test allows 500. The video's connection now opens when the hedge's playlist is ahead.
