@@ -16,6 +16,8 @@ import (
 const (
 	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
 	minLiveIdle = 30 * time.Millisecond
+	// joinSwitchWait, after a round trip, is how long an edge takes to measure the path of a join.
+	joinSwitchWait = 60 * time.Millisecond
 	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
 	minChunkIdle = 8 * time.Millisecond
 	// A join starts to play without the rest of its backlog if that has taken maxBacklogWait, and would take as long again.
@@ -317,7 +319,7 @@ func (v *Viewer) observeJoinVideo(now time.Duration, stream *viewerStream, part 
 		v.firstVideoTime, v.firstVideoPoint = part.started, part.timing.StartPoint()
 		if stream.maxVideo != 0 && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
 			// The edge selects a higher rendition once it has seen the acknowledgements.
-			v.buffer.StartTime = part.started + v.clock.RoundTrip() + busyTickInterval
+			v.buffer.StartTime = part.started + v.clock.RoundTrip() + joinSwitchWait
 		}
 	}
 	end := part.timing.EndPoint()

@@ -19,26 +19,24 @@ const AudioOnly = media.MaxRenditions
 
 const never = time.Duration(math.MinInt64 / 2)
 
-var (
+const (
 	// maxQueueDelay is the data, beyond a round trip's, that a response commits to its connection.
 	maxQueueDelay = 100 * time.Millisecond
-	// A rendition is too high once a busy path has fallen maxDeficit behind its bitrate. It
-	// also is if video is maxSteadyLag late and the path has no downHeadroom to catch up.
+	// A rendition is too high once a busy path has fallen maxDeficit behind its bitrate, over at least minShortfall.
+	// It also is if video is maxSteadyLag late and the path has no downHeadroom to catch up.
 	maxDeficit   = 90 * time.Millisecond
+	minShortfall = 200 * time.Millisecond
 	maxSteadyLag = 400 * time.Millisecond
-	downHeadroom = 1.1
+	downHeadroom = 1.15
 	// A player absorbs minRewindLag in its buffer, and up to maxLag by playing more slowly.
 	minRewindLag = 250 * time.Millisecond
 	maxLag       = 700 * time.Millisecond
+	// No player waits for video that is older than maxAge.
+	maxAge = 1400 * time.Millisecond
 	// keyframeDuration is the usual size of a keyframe beyond that of another frame, as time at the bitrate.
 	keyframeDuration = 100 * time.Millisecond
 	// The lowest rendition is given up below audioOnlyRatio of its bitrate.
-	audioOnlyRatio = 0.9
-	// A join lasts for joinDuration. It selects a rendition with joinHeadroom, since it has a backlog to catch up.
-	joinDuration       = 600 * time.Millisecond
-	joinHeadroom       = 1.2
-	maxJoinDeficit     = 30 * time.Millisecond
-	joinStepUpDuration = 200 * time.Millisecond
+	audioOnlyRatio = 0.7
 	// constraintMemory is how long after the path was busy a step down is likely.
 	constraintMemory = 20 * time.Second
 )
@@ -59,14 +57,6 @@ func (l *Ladder) selectRendition(bitrate float64) int {
 	return selected
 }
 
-// SelectFirst returns the rendition on which a join starts, given the viewer's suggestion.
-func (l *Ladder) SelectFirst(suggested int) int {
-	if suggested != AudioOnly && l[suggested] > 0 || l.findLowest() == AudioOnly {
-		return suggested
-	}
-	return l.findLowest()
-}
-
 func (l *Ladder) findLowest() int { return l.selectRendition(0) }
 
 // findHigher returns the next rendition above rendition, or -1.
@@ -84,6 +74,8 @@ type Video struct {
 	Bitrate   float64
 	// Backlog is how long the oldest unsent frame has waited, at most since the last Rewind.
 	Backlog time.Duration
+	// Age is the time since that frame was captured.
+	Age time.Duration
 	// SinceKeyframe is the media that has been sent from the last keyframe on.
 	SinceKeyframe, KeyframeInterval time.Duration
 }
@@ -110,9 +102,8 @@ type Decision struct {
 type Controller struct {
 	path      path
 	rendition int
-	// joinEnd is never for a response that continues another.
-	startTime, joinEnd time.Duration
-	startBytes         int64
+	// join is nil once the path is measured.
+	join *join
 	// deficit is the time by which the path has fallen behind the rendition during shortfall.
 	deficit   time.Duration
 	shortfall transfer
@@ -121,23 +112,22 @@ type Controller struct {
 
 // New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
 func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controller {
-	c := &Controller{path: newPath(now, sample), rendition: rendition, startTime: now, joinEnd: never, startBytes: sample.WrittenBytes, probe: newProbe(now)}
+	c := &Controller{path: newPath(now, sample), rendition: rendition, probe: newProbe(now)}
 	if isJoin {
-		c.joinEnd = now + joinDuration
+		c.join = &join{startTime: now, startBytes: sample.WrittenBytes}
+	} else {
+		c.probe.isRecovering = true
 	}
 	return c
 }
 
 // Update takes the state of the connection and of the response.
 func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, video Video) Decision {
-	busy := c.path.update(now, sample)
-	lag := video.Backlog + c.path.queueDelay
-	if c.IsJoining(now) && video.Rendition != AudioOnly {
-		if c.updateDeficit(busy, joinHeadroom*video.Bitrate); c.rendition == video.Rendition {
-			c.correctJoin(now, ladder, video)
-		}
-		return Decision{c.rendition, Rewind}
+	busy := c.path.update(now, sample, c.join == nil && video.Backlog > maxSampleInterval)
+	if c.join != nil {
+		return c.updateJoin(now, ladder)
 	}
+	lag := video.Backlog + c.path.queueDelay
 	c.updateDeficit(busy, video.Bitrate)
 	if video.Rendition != AudioOnly {
 		c.stepDown(now, ladder, video, lag)
@@ -162,27 +152,15 @@ func (c *Controller) adoptShortfall() {
 	c.deficit, c.shortfall = 0, transfer{}
 }
 
-// correctJoin selects the rendition that the join's backlog shows room for.
-func (c *Controller) correctJoin(now time.Duration, ladder *Ladder, video Video) {
-	selected := video.Rendition
-	if capacity := c.path.getCapacity(now); c.deficit > maxJoinDeficit && capacity > 0 {
-		selected, c.deficit = max(selected, ladder.selectRendition(capacity/joinHeadroom)), 0
-	} else if elapsed := now - c.startTime - c.path.getBaseRoundTrip(); elapsed < joinStepUpDuration && c.path.busyTime == never && c.path.writeCount == 0 {
-		achieved := transfer{float64(c.path.DeliveredBytes - c.startBytes), max(elapsed, minBusyTime)}
-		selected = min(selected, ladder.selectRendition(achieved.getBitrate()/joinHeadroom))
-	}
-	if selected != AudioOnly {
-		c.rendition = selected
-	}
-}
-
 func (c *Controller) stepDown(now time.Duration, ladder *Ladder, video Video, lag time.Duration) {
-	hasDeficit := c.deficit > maxDeficit
+	hasDeficit := c.deficit > maxDeficit && c.shortfall.duration >= minShortfall
 	if hasDeficit {
 		c.adoptShortfall()
 	}
 	capacity, lowest := c.path.getCapacity(now), ladder.findLowest()
 	switch {
+	case c.rendition > video.Rendition && lag < jitterTolerance && (capacity == 0 || capacity > upHeadroom*video.Bitrate):
+		c.rendition = video.Rendition // The path has recovered before the keyframe.
 	case capacity == 0 || lowest == AudioOnly:
 	case video.Rendition >= lowest:
 		if lag > maxLag && capacity < audioOnlyRatio*video.Bitrate {
@@ -203,7 +181,7 @@ func (c *Controller) lower(now time.Duration, rendition int) {
 // selectMethod compares the lags that the ways to a lower rendition cause.
 func (c *Controller) selectMethod(now time.Duration, ladder *Ladder, video Video, lag time.Duration) Decision {
 	decision, capacity := Decision{Rendition: c.rendition}, c.path.getCapacity(now)
-	if lag > maxLag {
+	if lag > minRewindLag && video.Age+c.path.queueDelay > maxAge {
 		decision.Method = Skip
 	}
 	if c.rendition <= video.Rendition || c.rendition == AudioOnly || capacity == 0 || !c.path.isBusy() {
@@ -225,13 +203,10 @@ func (c *Controller) selectMethod(now time.Duration, ladder *Ladder, video Video
 
 // ObserveSwitch records that the viewer has changed from one rendition to another.
 func (c *Controller) ObserveSwitch(now time.Duration) {
-	if c.deficit, c.shortfall = 0, (transfer{}); !c.IsJoining(now) {
+	if c.deficit, c.shortfall = 0, (transfer{}); !c.probe.followsJoin {
 		c.probe.chargeSwitch(now)
 	}
 }
-
-// IsJoining reports whether the viewer is unlikely to be playing yet.
-func (c *Controller) IsJoining(now time.Duration) bool { return now < c.joinEnd }
 
 // IsConstrained reports whether the path has recently been the limit, so that a step down is likely.
 func (c *Controller) IsConstrained(now time.Duration) bool {
@@ -246,10 +221,17 @@ func (c *Controller) GetCapacity(now time.Duration) int {
 // GetWindow returns how many bytes the response may write after the last sample, at a rendition with bitrate.
 // A message that starts within them may exceed them.
 func (c *Controller) GetWindow(now time.Duration, bitrate float64) int {
+	if c.join != nil {
+		return c.getJoinWindow()
+	}
 	capacity := c.path.getCapacity(now)
 	if capacity == 0 || !c.path.isBusy() {
-		capacity = max(capacity, 2*bitrate)
+		capacity = max(capacity, 1.5*bitrate)
 	}
-	window := max(capacity, bitrate/2) / 8 * (c.path.getBaseRoundTrip() + maxQueueDelay).Seconds()
+	queueDelay := maxQueueDelay
+	if c.path.isBusy() && c.deficit < jitterTolerance {
+		queueDelay = maxRouteChange // Any less would limit the rate after a change of route, which would look like congestion.
+	}
+	window := max(capacity, bitrate/2) / 8 * (c.path.getBaseRoundTrip() + queueDelay).Seconds()
 	return int(window) - int(c.path.WrittenBytes-c.path.DeliveredBytes)
 }

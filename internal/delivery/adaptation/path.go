@@ -2,14 +2,14 @@ package adaptation
 
 import "time"
 
-var (
+const (
 	// A path is busy when more than ackTolerance bytes, which a delayed acknowledgement
 	// may leave, are overdue by jitterTolerance.
-	ackTolerance    int64 = 1500
-	jitterTolerance       = 15 * time.Millisecond
+	ackTolerance    = 1500
+	jitterTolerance = 15 * time.Millisecond
 	// capacityWindow is the busy time that the capacity is a mean of, and minBusyTime the least that gives one.
 	capacityWindow = 500 * time.Millisecond
-	minBusyTime    = 60 * time.Millisecond
+	minBusyTime    = 40 * time.Millisecond
 	// capacityLifetime is how long after the path was last busy its capacity is known.
 	capacityLifetime = 1500 * time.Millisecond
 )
@@ -19,6 +19,8 @@ const (
 	baseRoundTripPeriod = 2 * time.Second
 	// maxSampleInterval is the longest time between two busy samples in which the path cannot have been idle for long.
 	maxSampleInterval = 45 * time.Millisecond
+	// maxRouteChange is the rise of the round trip that does not look like congestion.
+	maxRouteChange = 180 * time.Millisecond
 	// minWriteInterval is the resolution of the times of writes.
 	minWriteInterval = 10 * time.Millisecond
 	maxWriteCount    = 32
@@ -64,10 +66,14 @@ type path struct {
 	periodStart time.Duration
 	// queueDelay is the time by which the oldest bytes are overdue.
 	queueDelay time.Duration
+	// isBacklogged is true while the response has more to write than the path has taken.
+	isBacklogged bool
 	// stalledTime is the busy time since bytes were last delivered.
 	stalledTime time.Duration
-	recent      transfer
-	busyTime    time.Duration
+	// hasProgressed is true if bytes were delivered since the path became busy.
+	hasProgressed bool
+	recent        transfer
+	busyTime      time.Duration
 }
 
 func newPath(now time.Duration, sample Sample) path {
@@ -76,7 +82,7 @@ func newPath(now time.Duration, sample Sample) path {
 
 func (p *path) getBaseRoundTrip() time.Duration { return min(p.roundTrips[0], p.roundTrips[1]) }
 
-func (p *path) isBusy() bool { return p.queueDelay > jitterTolerance }
+func (p *path) isBusy() bool { return p.queueDelay > jitterTolerance || p.isBacklogged }
 
 // getCapacity returns the bit/s that the path has delivered while it was busy, or 0 if that was not recently.
 func (p *path) getCapacity(now time.Duration) float64 {
@@ -87,8 +93,9 @@ func (p *path) getCapacity(now time.Duration) float64 {
 }
 
 // update takes the next sample, and returns the transfer since the previous one if the path was busy throughout.
-func (p *path) update(now time.Duration, sample Sample) (busy transfer) {
+func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy transfer) {
 	previous, interval, wasBusy := p.Sample, now-p.sampleTime, p.isBusy()
+	p.isBacklogged = isBacklogged
 	if sample.WrittenBytes > previous.WrittenBytes {
 		p.recordWrite(write{p.sampleTime, sample.WrittenBytes})
 	}
@@ -102,9 +109,10 @@ func (p *path) update(now time.Duration, sample Sample) (busy transfer) {
 	busy.bytes = float64(sample.DeliveredBytes - previous.DeliveredBytes)
 	switch {
 	case sample.IsPaused || previous.IsPaused || !p.isBusy():
-		p.stalledTime = 0
+		p.raiseCapacity(transfer{busy.bytes, p.stalledTime + interval})
+		p.stalledTime, p.hasProgressed = 0, false
 		return transfer{}
-	case p.queueDelay >= interval || wasBusy && interval <= maxSampleInterval:
+	case p.queueDelay >= interval || wasBusy && (interval <= maxSampleInterval || isBacklogged):
 		busy.duration = interval
 	case p.queueDelay+p.getBaseRoundTrip() >= interval && p.queueDelay > maxSampleInterval && previous.WrittenBytes-previous.DeliveredBytes <= ackTolerance:
 		busy.duration = p.queueDelay // The previous write went to an idle path, and is still arriving.
@@ -116,14 +124,30 @@ func (p *path) update(now time.Duration, sample Sample) (busy transfer) {
 		return transfer{}
 	}
 	busy.duration, p.stalledTime = p.stalledTime, 0
+	// A single pause may be a longer route. A slow path pauses again.
+	isFirst := !p.hasProgressed
+	if p.hasProgressed = true; isFirst && busy.duration > maxSampleInterval && busy.duration < maxRouteChange {
+		return transfer{}
+	}
 	if now-p.busyTime > capacityLifetime {
 		p.recent = transfer{}
 	}
-	if p.recent.add(busy); p.recent.duration > capacityWindow {
-		p.recent = transfer{p.recent.bytes * capacityWindow.Seconds() / p.recent.duration.Seconds(), capacityWindow}
-	}
+	p.addRecent(busy)
 	p.busyTime = now
 	return busy
+}
+
+// raiseCapacity takes a transfer that the path may not have limited, which is a lower bound.
+func (p *path) raiseCapacity(lowerBound transfer) {
+	if p.recent.duration > 0 && lowerBound.duration > 0 && lowerBound.getBitrate() > p.recent.getBitrate() {
+		p.addRecent(lowerBound)
+	}
+}
+
+func (p *path) addRecent(added transfer) {
+	if p.recent.add(added); p.recent.duration > capacityWindow {
+		p.recent = transfer{p.recent.bytes * capacityWindow.Seconds() / p.recent.duration.Seconds(), capacityWindow}
+	}
 }
 
 func (p *path) recordWrite(added write) {

@@ -5,12 +5,12 @@ import "time"
 // A path shows its capacity only while it is busy. A probe therefore pads the response
 // to the bitrate of one higher rendition after another, and stops when a queue forms.
 
-var (
+const (
 	// Each stage of a probe lasts for stageDuration, at upHeadroom times its rendition's
 	// bitrate. The lowest rendition is better than none, and needs only lowestHeadroom.
 	stageDuration  = 800 * time.Millisecond
-	upHeadroom     = 1.25
-	lowestHeadroom = 1.1
+	upHeadroom     = 1.35
+	lowestHeadroom = 0.85
 	// A probe has failed at maxProbeLag.
 	maxProbeLag = 50 * time.Millisecond
 	// The interval between probes doubles from minProbeInterval to maxProbeInterval. Without video it is minProbeInterval.
@@ -38,6 +38,11 @@ type probe struct {
 	proven        int
 	provenBitrate float64
 
+	// followsJoin is true until the first probe after a join ends. Until then, the top rendition needs no credit.
+	followsJoin bool
+	// isRecovering is true after a step down.
+	isRecovering bool
+
 	nextTime, interval time.Duration
 	// The credit at any time is the time since creditTime.
 	creditTime time.Duration
@@ -49,6 +54,7 @@ func newProbe(now time.Duration) probe {
 
 func (p *probe) observeStepDown(now time.Duration) {
 	p.bitrate, p.provenBitrate, p.interval, p.nextTime = 0, 0, minProbeInterval, now+minProbeInterval
+	p.followsJoin, p.isRecovering = false, true
 }
 
 func (p *probe) chargeSwitch(now time.Duration) {
@@ -61,8 +67,9 @@ func (c *Controller) updateProbe(now time.Duration, ladder *Ladder, video Video,
 	switch {
 	case p.bitrate == 0:
 		higher := ladder.findHigher(c.rendition)
-		// The first probe after a step down finds a path that has recovered from a collapse.
-		if now < p.nextTime || higher < 0 || c.rendition != video.Rendition || c.path.isBusy() || lag > maxProbeLag || !mayStepUp && p.interval == maxProbeInterval {
+		// Without credit, the first probes look for an error of the join, or for a path that has recovered from a collapse.
+		isUseful := mayStepUp || p.followsJoin || p.isRecovering && p.interval < maxProbeInterval
+		if now < p.nextTime || higher < 0 || c.rendition != video.Rendition || c.path.isBusy() || lag > maxProbeLag || !isUseful {
 			return
 		}
 		p.proven, p.provenBitrate = c.rendition, 0
@@ -73,8 +80,8 @@ func (c *Controller) updateProbe(now time.Duration, ladder *Ladder, video Video,
 	case p.stage == spareStage:
 		c.finishProbe(now, true)
 	default:
-		if p.proven, p.provenBitrate = p.stage, p.bitrate; ladder.findHigher(p.stage) < 0 && mayStepUp {
-			c.finishProbe(now, true)
+		if p.proven, p.provenBitrate = p.stage, p.bitrate; ladder.findHigher(p.stage) < 0 && (mayStepUp || !p.isRecovering) {
+			c.finishProbe(now, mayStepUp || p.followsJoin)
 		} else {
 			c.startStage(now, ladder, ladder.findHigher(p.stage))
 		}
@@ -98,6 +105,7 @@ func (c *Controller) finishProbe(now time.Duration, mayStepUp bool) {
 	if mayStepUp {
 		c.rendition = p.proven
 	}
+	p.followsJoin = false
 	if p.bitrate, p.interval = 0, min(2*p.interval, maxProbeInterval); c.rendition == AudioOnly {
 		p.interval = minProbeInterval
 	}
@@ -110,7 +118,10 @@ func (c *Controller) IsProbing() bool { return c.probe.bitrate > 0 }
 // GetPadding returns the bytes that should follow the writtenBytes that the response has written after the last sample.
 func (c *Controller) GetPadding(now time.Duration, writtenBytes int) int {
 	p := &c.probe
-	if c.path.queueDelay > maxProbeLag {
+	if c.join != nil {
+		return max(0, c.getJoinWindow()-writtenBytes)
+	}
+	if p.bitrate == 0 || c.path.queueDelay > maxProbeLag {
 		return 0
 	}
 	due := p.bitrate / 8 * (now - p.startTime).Seconds()

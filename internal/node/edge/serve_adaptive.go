@@ -14,7 +14,7 @@ import (
 
 const (
 	// samplingInterval is the period at which a response measures a connection that limits it, if no chunk wakes it.
-	samplingInterval = 20 * time.Millisecond
+	samplingInterval = 10 * time.Millisecond
 	// A rendition takes framingRatio times its bitrate, plus the headers of its parts or chunks in bit/s.
 	framingRatio       = 1.02
 	partHeaderBitrate  = 12_000
@@ -46,13 +46,12 @@ type adaptiveStream struct {
 	socket httpserver.Socket
 	// controller is nil until the response has a position.
 	controller *adaptation.Controller
+	// hasStarted is true once the first video track is announced.
+	hasStarted bool
 	// window is how many bytes this Poll may write, apart from entries and audio parts.
 	window int
 	// hasBytesInFlight is that of this Poll's sample.
 	hasBytesInFlight bool
-	// rewoundTracks have been sent from rewindIndex on, and must not be again.
-	rewoundTracks media.TrackSet
-	rewindIndex   uint64
 }
 
 func toRendition(track media.Track) int {
@@ -105,45 +104,48 @@ func (e *exchange) buildLadder(formats *formats, now time.Time) (ladder adaptati
 	return ladder
 }
 
-// adapt measures the connection and applies the controller's decision. It returns the view to use.
-func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time) *view {
+// adapt measures the connection and applies the controller's decision.
+func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time) {
 	stream, adaptive, elapsed := e.push, e.push.adaptive, now.Sub(e.startTime)
-	formats, sample := current.newest().formats, adaptation.Sample(adaptive.socket.Measure())
+	newest, formats, sample := current.newest().entry, current.newest().formats, adaptation.Sample(adaptive.socket.Measure())
 	ladder := e.buildLadder(formats, now)
 	if adaptive.controller == nil {
-		e.startAdapting(output, current, sample, &ladder, now)
+		adaptive.controller = adaptation.New(elapsed, sample, toRendition(e.track), stream.request.IsJoin || !stream.request.Resume)
 	}
 	decision := adaptive.controller.Update(elapsed, sample, &ladder, adaptation.Video{
 		Rendition: toRendition(e.track), Bitrate: e.estimateBitrate(formats, e.track, now), Backlog: e.measureVideoBacklog(current, now),
+		Age:           now.Sub(newest.CaptureTime) - (stream.video.cursor.end - newest.Start),
 		SinceKeyframe: stream.video.cursor.end - stream.video.keyframeStart, KeyframeInterval: current.keyframeInterval,
 	})
-	if preferred := toTrack(decision.Rendition); preferred != stream.preferred {
+	switch preferred := toTrack(decision.Rendition); {
+	case !adaptive.hasStarted:
+		// A fast path shows itself at once, so the site need not fetch a low rendition for it.
+		if !adaptive.controller.IsJoining() || current.demandedTracks.Contains(preferred) || elapsed >= samplingInterval {
+			e.startVideo(output, current, preferred, now)
+		}
+	case preferred != stream.preferred:
 		if stream.preferred, stream.switchReason = preferred, push.SwitchCongestion; decision.Rendition < toRendition(e.track) {
 			stream.switchReason = push.SwitchHeadroom
 		}
 		e.planSubstitute(current)
 		stream.settledSerial = 0
 	}
-	current = e.applyMethod(output, current, decision.Method, now)
+	if adaptive.hasStarted {
+		e.applyMethod(output, current, decision.Method, now)
+	}
 	adaptive.window = adaptive.controller.GetWindow(elapsed, e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now))
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
 	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
-	return current
 }
 
-func (e *exchange) startAdapting(output *httpserver.Output, current *view, sample adaptation.Sample, ladder *adaptation.Ladder, now time.Time) {
+func (e *exchange) startVideo(output *httpserver.Output, current *view, track media.Track, now time.Time) {
 	stream := e.push
-	isJoin := stream.request.IsJoin || !stream.request.Resume
-	rendition := toRendition(e.track)
-	if isJoin {
-		rendition = ladder.SelectFirst(rendition)
-	}
-	stream.adaptive.controller = adaptation.New(now.Sub(e.startTime), sample, rendition, isJoin)
-	stream.preferred, stream.switchReason = toTrack(rendition), push.SwitchStart
-	if stream.preferred != e.track {
+	if track != e.track {
 		stream.gapCause, stream.video = push.CauseKeyframe, trackOutput{}
-		e.setVideoTrack(stream.preferred)
+		e.setVideoTrack(track)
 	}
+	stream.adaptive.hasStarted, stream.preferred, stream.substitute, stream.switchReason = true, track, track, push.SwitchStart
+	stream.backlogStart, stream.settledSerial = now, 0
 	e.announceTrack(output, stream.nextVideo, now)
 	e.planSubstitute(current)
 }
@@ -166,7 +168,7 @@ func (e *exchange) measureVideoBacklog(current *view, now time.Time) (backlog ti
 }
 
 // applyMethod makes the changes of track that do not wait for a keyframe.
-func (e *exchange) applyMethod(output *httpserver.Output, current *view, method adaptation.Method, now time.Time) *view {
+func (e *exchange) applyMethod(output *httpserver.Output, current *view, method adaptation.Method, now time.Time) {
 	stream := e.push
 	switch {
 	case stream.substitute == media.TrackIndex && e.track != media.TrackIndex:
@@ -174,17 +176,7 @@ func (e *exchange) applyMethod(output *httpserver.Output, current *view, method 
 	case e.track == media.TrackIndex && stream.substitute != media.TrackIndex:
 		e.restartAt(output, e.findResumeIndex(current, now), now)
 	case method == adaptation.Rewind && stream.substitute != e.track:
-		index := e.findRewindIndex(current)
-		if adaptive := stream.adaptive; index != adaptive.rewindIndex {
-			adaptive.rewindIndex, adaptive.rewoundTracks = index, 0
-		}
-		current = e.channel.requireVideo(current, stream.substitute, min(index, current.newest().entry.Index), now)
-		slot := current.find(index)
-		hasArrived := slot != nil && slot.loadPart(stream.substitute) != nil
-		if !stream.adaptive.rewoundTracks.Contains(stream.substitute) && (hasArrived || stream.substitute > e.track) {
-			stream.adaptive.rewoundTracks = stream.adaptive.rewoundTracks.With(e.track)
-			e.restartAt(output, index, now)
-		}
+		e.restartAt(output, e.findRewindIndex(current), now)
 	case method == adaptation.Skip && e.track != media.TrackIndex:
 		keyframe := current.window[current.findKeyframe(stream.substitute, len(current.window)-1)]
 		if index := keyframe.entry.Index; keyframe.startsVideo(stream.substitute) && index > stream.nextVideo && index <= stream.nextEntry &&
@@ -193,7 +185,6 @@ func (e *exchange) applyMethod(output *httpserver.Output, current *view, method 
 			stream.video.cursor.hasPassedIndex, stream.settledSerial = false, 0
 		}
 	}
-	return current
 }
 
 // restartAt continues the video with the substitute's first keyframe from index on.
@@ -241,10 +232,13 @@ func (e *exchange) listStandbyTracks(current *view, now time.Time) (tracks media
 
 // getVideoLimit returns the size of the Poll's output below which another video message may start.
 func (e *exchange) getVideoLimit() int {
-	if e.push.adaptive != nil {
-		return min(maxPushBatchBytes, e.push.adaptive.window)
+	switch adaptive := e.push.adaptive; {
+	case adaptive == nil:
+		return maxPushBatchBytes
+	case adaptive.hasStarted:
+		return min(maxPushBatchBytes, adaptive.window)
 	}
-	return maxPushBatchBytes
+	return 0
 }
 
 // isCongested reports whether the connection was full before this Poll. Parts then replace chunks, which have more headers.
@@ -252,19 +246,19 @@ func (e *exchange) isCongested() bool { return e.push.adaptive != nil && e.push.
 
 // isWindowFull reports whether the connection has all the data that it should.
 func (e *exchange) isWindowFull(output *httpserver.Output) bool {
-	return e.push.adaptive != nil && output.Size() >= e.push.adaptive.window
+	return e.push.adaptive != nil && (output.Size() >= e.push.adaptive.window || !e.push.adaptive.hasStarted)
 }
 
-// finishAdaptivePoll adds padding, and reports whether the response waits for the sampler instead of its channel.
+// finishAdaptivePoll adds padding, and reports whether the next Poll is independent of the channel.
 func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) bool {
 	adaptive, elapsed := e.push.adaptive, now.Sub(e.startTime)
 	controller := adaptive.controller
-	if controller.IsProbing() {
-		size := controller.GetPadding(elapsed, output.Size())
-		output.Write(paddingMessages[:min(len(paddingMessages), size-size%push.PaddingSize)])
+	paddingSize := controller.GetPadding(elapsed, output.Size())
+	if output.Write(paddingMessages[:min(len(paddingMessages), paddingSize-paddingSize%push.PaddingSize)]); controller.IsJoining() && paddingSize >= push.PaddingSize {
+		return true // A near viewer may have acknowledged this by the next Poll, which follows at once.
 	}
 	isLimited := controller.IsProbing() || e.isWindowFull(output) || controller.IsConstrained(elapsed) && (adaptive.hasBytesInFlight || output.Size() > 0)
-	if controller.IsJoining(elapsed) || isLimited && !e.isStreaming(now) {
+	if controller.IsJoining() || isLimited && !e.isStreaming(now) {
 		e.service.sampler.wait(output)
 		return true
 	}

@@ -50,7 +50,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
 		Edge:                   describeEdge(self, baseURL),
 		ServerTimeMicroseconds: now.UnixMicro(), HeldMicroseconds: now.Sub(e.startTime).Microseconds(),
-		BudgetMilliseconds: current.budget.Milliseconds(), IsImmediate: current.isImmediate, Adapts: e.join.socket != nil && e.service.offersAdaptation, ReportSchedule: e.service.getReportSchedule(),
+		BudgetMilliseconds: current.budget.Milliseconds(), IsImmediate: current.isImmediate, Adapts: e.join.socket != nil, ReportSchedule: e.service.getReportSchedule(),
 		PushURL: channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
 		Tracks: []push.Track{}, Alternates: describeEdges(e.service.admission.listAlternates(), e.join.isTLS),
 	}

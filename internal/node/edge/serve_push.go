@@ -134,7 +134,7 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	}
 	polledSerial := current.serial
 	if stream.adaptive != nil {
-		current = e.adapt(output, current, now)
+		e.adapt(output, current, now)
 	}
 	isSettled := stream.settledSerial == polledSerial
 	if !isSettled {
@@ -144,7 +144,7 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	isLimited := false
 	if !isSettled {
 		current = e.requireTracks(current, now)
-		isLimited = e.track != media.TrackIndex && e.writeVideo(output, current, now)
+		isLimited = e.track != media.TrackIndex && (stream.adaptive != nil && !stream.adaptive.hasStarted || e.writeVideo(output, current, now))
 		if isSettled = e.track == media.TrackIndex || stream.nextVideo >= stream.nextEntry; isSettled {
 			stream.settledSerial = polledSerial
 		}
@@ -195,6 +195,9 @@ func (e *exchange) preparePush(output *httpserver.Output, current *view, now tim
 // requireTracks demands what the response sends, and what it may change to. It returns the view to use.
 func (e *exchange) requireTracks(current *view, now time.Time) *view {
 	stream := e.push
+	if stream.adaptive != nil && !stream.adaptive.hasStarted {
+		return current
+	}
 	tracks := e.listStandbyTracks(current, now).With(stream.substitute).With(e.track)
 	for track := range tracks.Without(e.track).All() {
 		e.channel.requireVideo(current, track, noIndex, now)

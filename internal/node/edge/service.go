@@ -92,8 +92,6 @@ type Service struct {
 	coalescingTimeout time.Duration
 	// cachesPlaylists is true if SafeguardPlaylistFreshness is disabled.
 	cachesPlaylists bool
-	// offersAdaptation makes players request adaptation. It is off until they miss no promise with it.
-	offersAdaptation bool
 
 	// directorySignal is broadcast when the directory changes, and every healthInterval.
 	directorySignal httpserver.Signal

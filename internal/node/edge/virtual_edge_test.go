@@ -40,7 +40,7 @@ func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scen
 	s := &Service{
 		env: model.env, source: &fakeSource{backfill: map[media.Track]uint64{}}, now: time.Now, limits: model.limits, metrics: model.metrics, admission: model.admission,
 		cookies: model.cookies, healthyCMSD: model.healthyCMSD, degradedCMSD: model.degradedCMSD, coalescingTimeout: coalescingTimeout, channels: map[string]*channel{},
-		getShowStatus: model.getShowStatus, showCheckSemaphore: make(chan struct{}, 1), offersAdaptation: true,
+		getShowStatus: model.getShowStatus, showCheckSemaphore: make(chan struct{}, 1),
 	}
 	s.health.Store(&health{})
 	s.viewerSample.Store(&nodeViewerSample{})

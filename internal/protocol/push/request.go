@@ -47,7 +47,7 @@ type Request struct {
 	// the response starts on the video track in Tracks, or without video if there is none.
 	MaxRendition media.Track
 	// IsJoin, with Resume and MaxRendition, states that the viewer is not playing yet. The edge
-	// then chooses the first rendition, and may start again on another, as for a new join.
+	// then measures the path, and may start again on another rendition, as for a new join.
 	IsJoin bool
 }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// ServerBufferBytes is the receive buffer of a capped last mile's connection to its server.
-	ServerBufferBytes = 8 << 10
+	ServerBufferBytes = 4 << 10
 	// minReadAhead keeps a cap busy while the reader's timer is late.
 	minReadAhead = 10 * time.Millisecond
 )
