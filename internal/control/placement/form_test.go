@@ -85,3 +85,22 @@ func TestFeedsAreStreamedAgainWhenCPUReturns(t *testing.T) {
 	require.Equal(t, plan.Assignment{Cut: plan.DefaultCut}, *s.plan.Default)
 	require.Zero(t, s.reversals)
 }
+
+func TestWaterfallOfAStreamedFeedAddsUpToTheAgeOfItsChunks(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ chunkAge, expectedWait, expectedSave float64 }{
+		"saved": {330, 30, 80}, "immediate": {220, 0, 0},
+	} {
+		_, feed := describeReportedChannel(t, func(channel *plan.ChannelReport) {
+			channel.Uplink, channel.SavedAge, channel.RelayAge, channel.ReadyAge = newDelay(100), newDelay(180), newDelay(200), newDelay(300)
+			channel.ChunkAge = newDelay(time.Duration(test.chunkAge))
+		})
+		delays, total := map[string]float64{}, 0.0
+		for _, hop := range feed.Waterfall {
+			delays[hop.Name], total = hop.Delay, total+hop.Delay
+		}
+		require.InDelta(t, test.chunkAge, total, 0.01, name)
+		require.InDelta(t, test.expectedWait, delays["part"], 0.01, name)
+		require.InDelta(t, test.expectedSave, delays["save"], 0.01, name)
+	}
+}
