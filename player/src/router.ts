@@ -17,6 +17,8 @@ const BLOCKED_AUDIO_TIMEOUT = 600;
 const CANCELLED_VIDEO_MEMORY = 2000;
 /** Separates a reset from the requests before and after it, any of which would prevent it. */
 const RESET_MARGIN = 50;
+/** A new edge may deliver its first chunks in time, and then pause while it fetches the channels of other viewers. */
+const MIN_MOVE_OVERLAP = 1000;
 const MIN_RETRY_DELAY = 100;
 const MAX_RETIRED_DURATION = 5000;
 
@@ -35,6 +37,7 @@ export interface RouterHost {
   readonly timelyAudioTime: number;
   /** The audio that could still play when the last arrived. */
   readonly bufferedAudio: number;
+  readonly hasLiveChunks: boolean;
   readonly hasHeartbeats: boolean;
   /** When any response last delivered bytes. */
   readonly readTime: number;
@@ -146,7 +149,12 @@ export class Router {
       hasVideo ||= tracks.video > 0 && tracks.video === host.videoTrack && stream.nextVideo >= host.nextVideo;
     }
     this.closeStreams((stream) => {
-      const isReplaced = (hasAudio || !stream.hasAudio) && (hasVideo || !stream.video);
+      const overlaps =
+        host.hasLiveChunks &&
+        stream.edge.url !== this.edge.url &&
+        now - stream.roleTime < MIN_MOVE_OVERLAP &&
+        !host.ladder.isConstrained(now);
+      const isReplaced = !overlaps && (hasAudio || !stream.hasAudio) && (hasVideo || !stream.video);
       // The replacement of the playing rendition waits for a keyframe, which may be any time away.
       const awaitsKeyframe =
         stream.video > 0 && stream.video === host.videoTrack && required.some(({ video }) => video > 0 && video !== stream.video);

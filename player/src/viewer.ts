@@ -1,5 +1,6 @@
 // One viewing of one timeline: takes spans from the router's streams, feeds the
 // ladder and passes decodable media to the playout. Times are in ms.
+import { AudioLag } from "./audio-lag.js";
 import { ConnectionCheck, hasSecondConnection } from "./connection.js";
 import type { EventQueue } from "./event-queue.js";
 import { isRejectionFinal, SILENCE_TIMEOUT } from "./failover.js";
@@ -16,6 +17,7 @@ import {
 import { HANDOVER_MEMORY, HANDOVER_RESERVE, MAX_TARGET } from "./pacer.js";
 import { PART_DURATION, type Transition } from "./planner.js";
 import type { Playout } from "./playout.js";
+import { probeLink } from "./probe.js";
 import {
   type Edge,
   formatChannelUrl,
@@ -29,12 +31,11 @@ import {
 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
 import { ANSWER_TIMEOUT, OUTAGE_TIMEOUT, Router, type RouterHost, type StreamTracks } from "./router.js";
-import { abortLimitedSignals, type ChannelSource, fetchSession, type LiveSession, limitSignal } from "./session.js";
+import { abortLimitedSignals, type ChannelSource, fetchSession, type LiveSession } from "./session.js";
 import { type AudioSpan, type Span, trimAudio } from "./span.js";
 import {
   addTransfers,
   EMPTY_INIT,
-  fetchOk,
   NO_TRANSFER,
   type PlaylistPosition,
   StatusError,
@@ -45,7 +46,6 @@ import {
 } from "./stream.js";
 import { VideoCursor } from "./video-cursor.js";
 import { VideoPosition } from "./video-position.js";
-import { fetchOverWebSocket, offersWebSocket } from "./websocket.js";
 
 /** The wait before a part or a chunk that shows that it is not part of a backlog. */
 const MIN_LIVE_IDLE = 30;
@@ -56,14 +56,15 @@ const MAX_LIVE_PARTS = 4;
 const JOIN_AUDIO_PARTS = 5;
 /** The audio that fills the buffer after an outage. Older audio would only delay it. */
 const OUTAGE_BACKLOG = 500;
-/** With two round trips, this limits the share of a slow link that a probe takes from audio. */
-const PROBE_TIMEOUT = 330;
 /** With TLS a probe costs a handshake, or else its rest arrives before the audio. This lets the audio catch up. */
 const FAILED_PROBE_INTERVAL = 3000;
 /** A replacement whose audio trails by more, as without chunks, needs a buffer that covers the wait for a part. */
 const MAX_REPLACEMENT_LAG = 100;
 const PART_BUFFER = PART_DURATION + 30;
-const SWITCH_MARGIN = 25;
+/** From this round trip on, audio has its own connection: leaving a shared one after a collapse of the link takes nearly 2 s. */
+const DISTANT_ROUND_TRIP = 150;
+/** Beyond a round trip, how long a join waits for the edge to select a higher rendition. */
+const SWITCH_MARGIN = 60;
 const SPARE_HEADROOM = 1.5;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
@@ -103,14 +104,13 @@ export class Viewer implements RouterHost {
   audioTime: number;
   timelyAudioTime: number;
   bufferedAudio = 0;
-  /** The capture time at which the audio so far ends, and the lowest age at which any has arrived. */
-  #audioEndCaptureTime = 0;
-  #lowestAudioAge: number | undefined;
+  readonly #audioLag: AudioLag;
   /** The origin has announced a handover that ends by this time. */
   #handoverEnd = 0;
   audioResumeTime: number;
   available = 0;
   degraded = false;
+  hasLiveChunks = false;
   /** Selects the lowest rendition, in one response, until playback starts. */
   isPreloading = false;
   /** The edge that delivered the newest entry or the show's end, so it is not cut off from the replicas. */
@@ -128,7 +128,6 @@ export class Viewer implements RouterHost {
   #audioAfter = "";
   /** The end of the audio that has arrived, on the timeline. */
   #audioEnd = -Infinity;
-  #hasLiveChunks = false;
   #sessionTime = 0;
   /** When the first session arrived during the latest silence of all streams. */
   #sessionArrivalTime = 0;
@@ -152,6 +151,7 @@ export class Viewer implements RouterHost {
     this.ladder = new Ladder(options.initialBandwidth, options.maxBitrate);
     this.router = new Router(this, session.edge, []);
     this.#position = new VideoPosition(session.position, source.clock, options.playout);
+    this.#audioLag = new AudioLag(source.clock, session.position.capture_time_us / 1000);
     this.#cursor = new VideoCursor(this.#position.keyframe);
     this.nextAudio = Math.max(this.nextVideo, index - JOIN_AUDIO_PARTS);
     this.#firstAudio = this.nextAudio;
@@ -214,6 +214,7 @@ export class Viewer implements RouterHost {
   update(now: number): void {
     const { playout } = this.#options;
     if (!this.#isClosed) {
+      this.#checkAudioLag(now);
       if (this.#canFallBack && this.#isPushBlocked(now)) {
         [this.protocol, this.ladder.edgeAdapts] = ["hls", false];
         this.router.closeStreams(() => true);
@@ -226,14 +227,18 @@ export class Viewer implements RouterHost {
     playout.isVideoInterrupted =
       this.#cursor.hasGap || !(this.#isFed || this.router.streams.some(({ video, maxVideo }) => video && maxVideo));
     playout.pacer.reserve = this.#findReserve(now);
-    const { clock } = this.#options.source;
-    const joinCaptureTime = this.#position.join.capture_time_us / 1000;
-    this.#lowestAudioAge ??= clock.measureAge(now, joinCaptureTime) + 2 * clock.roundTrip;
-    this.ladder.audioLag = clock.measureAge(now, Math.max(this.#audioEndCaptureTime, joinCaptureTime)) - this.#lowestAudioAge;
     playout.update(now);
     if (!playout.hasStarted) return;
     this.ladder.startPlayout();
     this.isPreloading = false;
+  }
+
+  /** A proxy that buffers hides a slow link from the edge, and delivers in bursts that the ladder cannot measure. */
+  #checkAudioLag(now: number): void {
+    this.ladder.audioLag = this.#audioLag.measure(now);
+    const stream = this.router.streams.find(({ role, maxVideo }) => role === "active" && maxVideo > 0);
+    if (stream?.isLive && stream.video > 0 && this.#audioLag.isQueued)
+      this.#observeBacklog(now, stream, MAX_VIDEO_LAG, NO_TRANSFER);
   }
 
   #listRequiredStreams(now: number): StreamTracks[] {
@@ -493,10 +498,10 @@ export class Viewer implements RouterHost {
   #observeArrival(now: number, span: Span, captureTime: number, hasWaited: boolean): void {
     const { playout } = this.#options;
     if (!playout.isLive && !playout.hasStarted) return;
-    if (span.chunk && !this.#hasLiveChunks) {
+    if (span.chunk && !this.hasLiveChunks) {
       if (!hasWaited) return;
       // The whole parts with which a join begins are older.
-      this.#hasLiveChunks = true;
+      this.hasLiveChunks = true;
       playout.pacer.restart();
     }
     playout.observeArrival(now, span.track, captureTime);
@@ -504,9 +509,7 @@ export class Viewer implements RouterHost {
 
   #addAudio(now: number, span: AudioSpan): void {
     this.#audioEnd = span.end;
-    this.#audioEndCaptureTime = span.captureTime + span.end - span.start;
-    const age = this.#options.source.clock.measureAge(now, span.captureTime);
-    this.#lowestAudioAge = Math.min(this.#lowestAudioAge ?? age, age);
+    this.#audioLag.observe(now, span);
     if (span.chunk) this.#audioAfter = span.chunk.nextPosition;
     if (span.chunk || span.index >= this.#firstAudio) this.#options.playout.addAudio(now, span);
     this.bufferedAudio = this.#options.playout.playableLength;
@@ -626,7 +629,8 @@ export class Viewer implements RouterHost {
   }
 
   #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate }: Session): void {
-    this.ladder.edgeAdapts = adapts === true && this.protocol !== "hls";
+    this.ladder.edgeAdapts =
+      adapts === true && this.protocol !== "hls" && this.#options.source.clock.roundTrip < DISTANT_ROUND_TRIP;
     this.#options.playout.pacer.budget = budget_ms ?? 0;
     this.#options.playout.pacer.isImmediate = immediate === true && this.protocol !== "hls";
     [this.#sessionTime, this.router.edge, this.degraded] = [performance.now(), edge, state === "degraded"];
@@ -712,18 +716,11 @@ export class Viewer implements RouterHost {
   async #probeLink(edgeUrl: string): Promise<void> {
     const { source } = this.#options;
     const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}v${this.ladder.lowest}/${this.nextAudio - 2}.m4s`;
-    const usesWebSocket = offersWebSocket(url);
-    const signal = limitSignal(source.signal, PROBE_TIMEOUT + (usesWebSocket ? 4 : 2) * source.clock.roundTrip);
-    const fetchResponse = () => fetchOk(url, signal);
-    let transfer = NO_TRANSFER;
-    try {
-      // Without a query, the edge would wait for one.
-      const response = await (usesWebSocket ? fetchOverWebSocket(url, "probe", signal, fetchResponse) : fetchResponse());
-      ({ transfer } = await new TransferMeter(this).readTransfer(response));
-    } catch (error) {
+    const transfer = await probeLink(source, url, this).catch((error) => {
       if (url.startsWith("https:") && !(error instanceof StatusError))
         this.#probeTime = performance.now() + FAILED_PROBE_INTERVAL;
-    }
+      return NO_TRANSFER;
+    });
     this.ladder.observeProbe(performance.now(), transfer);
   }
 }

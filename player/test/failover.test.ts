@@ -62,6 +62,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   const host = {
     ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, videoTime: 0, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
     timelyAudioEnd: 0,
+    hasLiveChunks: false,
     bufferedAudio: 0,
     ladder: { isConstrained: () => false },
     cancelBackgroundRequests: () => {},
