@@ -57,8 +57,9 @@ type viewerPosition struct {
 	// firstVideoTime is when the join's video began to arrive, at firstVideoPoint.
 	firstVideoTime  time.Duration
 	firstVideoPoint playout.Point
-	// hasChunks is true once any has arrived.
-	hasChunks bool
+	// isAudioChunked and isVideoChunked describe the latest media, and hasChunks is true once both were.
+	isAudioChunked, isVideoChunked bool
+	hasChunks                      bool
 	// reported is what the trace has received of each track.
 	reported [media.TrackCount]reportedMedia
 	// keyframeIndex is the newest known keyframe, and keyframeInterval its distance from the one before.
@@ -199,6 +200,7 @@ func (part *receivedPart) readTiming(timescale uint32) error {
 
 // handleAudio takes the next part or chunk of the master clock. It has no Data if the channel has no audio.
 func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *receivedPart) {
+	v.observeForm(now, part)
 	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.From, stream.nextAudio, v.nextAudio))
 	if part.isChunk {
 		stream.isLive = stream.isLive || part.followsIdle()
@@ -276,6 +278,7 @@ func (v *Viewer) startsRendition(stream *viewerStream, part *receivedPart) bool 
 }
 
 func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
+	v.observeForm(now, part)
 	isSwitch := v.startsRendition(stream, part)
 	if isSwitch && v.videoTrack != noVideo {
 		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
@@ -391,10 +394,23 @@ func (v *Viewer) observeVideoArrival(now time.Duration, stream *viewerStream, sp
 	v.buffer.IsLive = true
 }
 
-// observeFirstChunk forgets the ages of the whole parts with which a join begins.
-func (v *Viewer) observeFirstChunk() {
+// observeForm forgets the ages of the whole parts with which a join begins, once all its tracks arrive as chunks.
+func (v *Viewer) observeForm(now time.Duration, part *receivedPart) {
+	if part.Data == nil {
+		return
+	}
+	wasChunked := v.isAudioChunked && v.isVideoChunked
+	if part.Track == media.TrackAudio {
+		v.isAudioChunked, v.isVideoChunked = part.isChunk, v.isVideoChunked || v.findDeclaredVideo() == 0
+	} else {
+		v.isVideoChunked, v.isAudioChunked = part.isChunk, v.isAudioChunked || v.bitrates[media.TrackAudio] == 0
+	}
+	if wasChunked || !v.isAudioChunked || !v.isVideoChunked || v.hasChunks && now-v.joinTime > maxBacklogDuration {
+		return
+	}
 	v.hasChunks, v.buffer.IsLive = true, false
 	v.buffer.Pacer.Restart()
+	part.idle = 0 // The chunks since the last entry come at once.
 	for _, stream := range v.streams {
 		stream.isLive, stream.isVideoLive = false, false
 	}

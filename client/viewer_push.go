@@ -170,10 +170,7 @@ func (r *pushReader) handleChunk(chunk push.Chunk) error {
 		part.compositionOffset = media.TicksToDuration(fragment.CompositionOffset, media.VideoTimescale)
 	}
 	viewer.update(stream, func(now time.Duration) {
-		if stream.hasFrameNumbers = true; !viewer.hasChunks {
-			viewer.observeFirstChunk()
-			part.idle = 0 // The chunks since the last entry come at once.
-		}
+		stream.hasFrameNumbers = true
 		if part.timing.Captured = viewer.clock.ToLocal(chunk.CaptureTime); chunk.Track == media.TrackAudio {
 			viewer.handleAudio(now, stream, &part)
 		} else {
