@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/client/internal/scan"
@@ -14,18 +13,6 @@ import (
 )
 
 const (
-	// minLiveIdle is the wait before a part that shows that it is not part of a backlog.
-	minLiveIdle = 30 * time.Millisecond
-	// joinSwitchWait, after a round trip, is how long an edge takes to measure the path of a join.
-	joinSwitchWait = 60 * time.Millisecond
-	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
-	minChunkIdle = 8 * time.Millisecond
-	// A join starts to play without the rest of its backlog if that has taken maxBacklogWait, and would take as long again.
-	maxBacklogWait = 80 * time.Millisecond
-	// Video that is still late maxBacklogDuration after its request is typical of the path.
-	maxBacklogDuration = 4 * time.Second
-	// At an edge that was cold, chunks follow the first live part within firstChunkWait.
-	firstChunkWait = 15 * time.Millisecond
 	// Video is continuous if it resumes within maxVideoHole, since the duration of a chunk is a prediction.
 	maxVideoHole = 100 * time.Millisecond
 	// maxLiveParts is the most by which live video trails the audio, and
@@ -177,11 +164,6 @@ type receivedPart struct {
 	isEnd bool
 }
 
-// followsIdle reports whether the stream waited for part, so that it belongs to no backlog.
-func (part *receivedPart) followsIdle() bool {
-	return part.idle >= minLiveIdle || part.isChunk && part.idle >= minChunkIdle
-}
-
 // readTiming fills in the position of part on the timeline from its bytes.
 func (part *receivedPart) readTiming(timescale uint32) error {
 	if part.isEnd {
@@ -255,186 +237,6 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 			v.observeBacklog(now, video, lag, transfer{})
 		}
 	}
-}
-
-// isVideoLive reports whether part shows that the backlog of its stream has arrived.
-func (v *Viewer) isVideoLive(now time.Duration, stream *viewerStream, part *receivedPart) bool {
-	switch {
-	case now-stream.roleTime > maxBacklogDuration:
-		return true
-	case stream.audio:
-		// The edge sends current audio beside the backlog.
-		return stream.isLive && !part.isEnd && v.lastAudio.EndPoint().Sub(part.timing.EndPoint()) <= maxVideoHole
-	}
-	return part.followsIdle() && part.Index+maxLiveParts > v.nextAudio
-}
-
-// startsRendition reports whether part is the keyframe from which another rendition plays.
-func (v *Viewer) startsRendition(stream *viewerStream, part *receivedPart) bool {
-	// After a hole, the first keyframe of any rendition is used.
-	followsHole := part.Index > v.nextVideo && (v.videoChunk.End == 0 && !part.isChunk || part.timing.StartPoint().Sub(v.videoEnd) > maxVideoHole)
-	return part.Track != v.videoTrack && part.keyframe && !part.isFallback &&
-		(part.Track == v.selectVideo() || followsHole || stream.isInterim && v.videoTrack == noVideo)
-}
-
-func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
-	v.observeForm(now, part)
-	isSwitch := v.startsRendition(stream, part)
-	if isSwitch && v.videoTrack != noVideo {
-		v.reportGap(ViewerGap{Track: v.videoTrack, From: min(v.nextVideo, part.Index), To: math.MaxUint64, Cause: ViewerGapLadderStep})
-	}
-	if from := stream.request.VideoFrom; !stream.hasVideoPart && from > v.nextVideo {
-		v.reportGap(ViewerGap{Track: part.Track, From: v.nextVideo, To: from - 1, Cause: stream.skipCause})
-	}
-	// Video streams start at different keyframes, so one can deliver a part that another has passed.
-	reported := &v.reported[part.Track].indexes
-	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) && reported.contains(part.Index))
-	stream.isVideoLive = stream.isVideoLive || stream.hasVideoPart && v.isVideoLive(now, stream, part)
-	stream.hasVideoPart, stream.messageTime, v.route.videoFailureCount = true, now, 0
-	if isSwitch {
-		// After a step down, the frames that the viewer has of the higher rendition are decoded but not shown.
-		if part.Track < v.videoTrack || !v.buffer.HasStarted() {
-			v.videoEnd = playout.Point{}
-		}
-		v.videoTrack, v.nextVideo, v.videoChunk = part.Track, part.Index, chunkPosition{}
-		for _, other := range v.streams {
-			other.isDecoded = false
-		}
-	}
-	if !v.buffer.HasStarted() && !part.isEnd {
-		v.observeJoinVideo(now, stream, part)
-	}
-	v.decodeVideo(now, stream, part)
-	if part.isChunk {
-		stream.videoChunk = chunkPosition{part.after, part.Index}
-		return
-	}
-	if stream.nextVideo = max(stream.nextVideo, part.Index+1); part.isFallback {
-		v.fallbackTime, v.buffer.IsLive = now, v.buffer.IsLive || stream.isVideoLive
-		return
-	}
-	v.observeVideoTransfer(now, stream, part)
-}
-
-// observeJoinVideo decides whether playback waits for the rest of the backlog.
-func (v *Viewer) observeJoinVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
-	if v.firstVideoTime == 0 {
-		v.firstVideoTime, v.firstVideoPoint = part.started, part.timing.StartPoint()
-		if stream.maxVideo != 0 && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
-			// The edge selects a higher rendition once it has seen the acknowledgements.
-			v.buffer.StartTime = part.started + v.clock.RoundTrip() + joinSwitchWait
-		}
-	}
-	end := part.timing.EndPoint()
-	elapsed := now - v.firstVideoTime
-	if elapsed < maxBacklogWait || stream.isVideoLive || v.buffer.StartsEarly {
-		return
-	}
-	if speed := float64(end.Sub(v.firstVideoPoint)) / float64(elapsed); float64(v.lastAudio.EndPoint().Sub(end)) > (speed-1)*float64(maxBacklogWait) {
-		v.buffer.StartsEarly = true
-		v.buffer.Pacer.ObserveArrival(now, v.lowestAudioAge)
-	}
-}
-
-// decodeVideo passes part to the buffer if it continues the video that plays.
-func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
-	isContinuation := part.Index == v.nextVideo || part.Index > v.nextVideo && part.keyframe
-	if part.isChunk || part.isEnd {
-		// After a gap, an edge resumes with a keyframe.
-		isContinuation = stream.isDecoded || part.keyframe || max(stream.nextVideo, stream.request.VideoFrom) <= v.nextVideo && !stream.request.AlignToKeyframe
-	}
-	if part.Track != v.videoTrack || part.isFallback || !isContinuation {
-		return
-	}
-	if stream.isDecoded = true; !part.isChunk {
-		v.nextVideo = max(v.nextVideo, part.Index+1)
-	} else if part.keyframe {
-		v.nextVideo = max(v.nextVideo, part.Index)
-	}
-	span := part.timing
-	isNew := !part.isEnd && span.TrimBefore(v.videoEnd)
-	if isNew || !part.isEnd && stream.role == roleActive && span.EndPoint().Sub(v.videoEnd) > -maxLiveParts*ladder.PartDuration {
-		v.observeVideoArrival(now, stream, span, part.isChunk)
-	}
-	if !isNew {
-		return
-	}
-	if v.videoEnd, v.videoTime = span.EndPoint(), now; part.isChunk {
-		v.videoChunk = chunkPosition{part.after, part.Index}
-	} else if part.keyframe {
-		v.observeKeyframe(part.Index) // For chunks, the entry has the exact index.
-	}
-	if part.keyframe {
-		v.reorderDelay = part.compositionOffset
-	}
-	if clock := part.timing; part.isChunk && v.bitrates[media.TrackAudio] == 0 && clock.TrimBefore(v.lastAudio.EndPoint()) {
-		// Without audio the entries are the clock, and they follow the chunks.
-		clock.Track = media.TrackIndex
-		v.lastAudio, v.audioTime = clock, now
-		v.buffer.AddAudio(now, clock)
-	}
-	offset := v.reorderDelay + v.audioDrift
-	span.Start, span.End = span.Start+offset, span.End+offset
-	v.buffer.AddVideo(now, span)
-}
-
-func (v *Viewer) observeVideoArrival(now time.Duration, stream *viewerStream, span playout.Part, isChunk bool) {
-	if v.lastAudio.End == 0 || media.GenerationOf(span.Index) != media.GenerationOf(v.lastAudio.Index) {
-		return
-	}
-	if stream.videoAge = now - v.lastAudio.Captured - (span.Start - v.lastAudio.Start); !stream.isVideoLive {
-		return
-	}
-	if v.buffer.Pacer.ObserveArrival(now, stream.videoAge); !v.buffer.IsLive && now-v.audioTime < minLiveIdle {
-		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
-	}
-	if !v.buffer.IsLive && !isChunk && !stream.isWhole {
-		v.buffer.StartTime = max(v.buffer.StartTime, now+firstChunkWait)
-	}
-	v.buffer.IsLive = true
-}
-
-// observeForm forgets the ages of the whole parts with which a join begins, once all its tracks arrive as chunks.
-func (v *Viewer) observeForm(now time.Duration, part *receivedPart) {
-	if part.Data == nil {
-		return
-	}
-	wasChunked := v.isAudioChunked && v.isVideoChunked
-	if part.Track == media.TrackAudio {
-		v.isAudioChunked, v.isVideoChunked = part.isChunk, v.isVideoChunked || v.findDeclaredVideo() == 0
-	} else {
-		v.isVideoChunked, v.isAudioChunked = part.isChunk, v.isAudioChunked || v.bitrates[media.TrackAudio] == 0
-	}
-	if wasChunked || !v.isAudioChunked || !v.isVideoChunked || v.hasChunks && now-v.joinTime > maxBacklogDuration {
-		return
-	}
-	v.hasChunks, v.buffer.IsLive = true, false
-	v.buffer.Pacer.Restart()
-	part.idle = 0 // The chunks since the last entry come at once.
-	for _, stream := range v.streams {
-		stream.isLive, stream.isVideoLive = false, false
-	}
-}
-
-// observeVideoTransfer passes a complete part to the ladder, and abandons stream if it is too slow.
-func (v *Viewer) observeVideoTransfer(now time.Duration, stream *viewerStream, part *receivedPart) {
-	playing, _, isPlaying := v.buffer.FindPlayhead(now)
-	isLate, isBehind, lag := part.Index <= playing, part.Index < playing, time.Duration(v.nextAudio-part.Index)*ladder.PartDuration
-	if part.isEnd {
-		playhead, _ := v.buffer.FindPosition(now)
-		end := stream.ends[part.Track]
-		isLate, isBehind, lag = playhead.Sub(end) > 0, playhead.Sub(end) > 0, v.lastAudio.EndPoint().Sub(end)
-	}
-	if stream.lateCount++; !isPlaying || !isLate {
-		stream.lateCount = 0
-	}
-	if isPlaying && isBehind && part.byteCount > 0 && part.idle < minLiveIdle {
-		v.observeBacklog(now, stream, lag, part.transfer)
-	}
-	if !stream.closed && part.byteCount > 0 {
-		v.ladder.ObserveTransfer(now, part.byteCount, part.duration)
-	}
-	v.abandonLateVideo(now, stream)
 }
 
 // handleGap takes the indexes [gap.From, gap.To) that stream omits.

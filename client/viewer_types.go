@@ -22,11 +22,11 @@ type (
 type Protocol uint8
 
 const (
-	// ProtocolPush uses two push responses: entries and audio in one, video in the other.
+	// ProtocolPush uses one push response, in which the edge selects the rendition. While the
+	// viewer selects it, as behind a proxy, there are two: entries and audio in one, video in the other.
 	ProtocolPush Protocol = iota
-	// ProtocolPushSingle uses one push response. It halves the connection count,
-	// but audio waits behind video on a slow last mile (journal/push-responses.md).
-	// Use it only where the last mile is known to be fast.
+	// ProtocolPushSingle always uses one push response. While the viewer selects the rendition,
+	// audio then waits behind video on a slow last mile (journal/push-responses.md).
 	ProtocolPushSingle
 	// ProtocolHLS uses LL-HLS with blocking reloads and preload hints.
 	ProtocolHLS

@@ -41,7 +41,7 @@ Each row changes one thing from the base: a margin of 50 ms, half the range, two
 
 ## Reserves
 
-The 280 ms covered a planned move of the origin, which pauses media for up to 430 ms. The origin now announces that for 2.2 s, in entries and in a playlist header, and players grow their buffer by 270 ms meanwhile. An unplanned failover is not covered, and was not before.
+The 280 ms covered a planned move of the origin, which pauses media for up to 430 ms. The origin now announces that for 2.2 s, in entries and in a playlist header, and players grow their buffer by 300 ms meanwhile. An unplanned failover is not covered, and was not before.
 
 A player that selects the rendition itself still learns late that its link has shrunk. In virtual time with whole parts, at 10 to 15% of the viewers of `mobile-viewers.yaml`:
 
@@ -50,11 +50,31 @@ A player that selects the rendition itself still learns late that its link has s
 | 600 ms | 1,371 ms | 0.27% |
 | 450 ms (chosen) | 1,216 ms | 0.33% |
 
-A real run with about 240 ms above the target, and without half speed for video, had 860 ms and 1.32%, which breaks P5. So that reserve remains for LL-HLS and behind proxies, relative to the path. With the edge's ladder it is smaller.
+A real run with about 240 ms above the target, and without half speed for video, had 860 ms and 1.32%, which breaks P5. So that reserve remains for LL-HLS and behind proxies, relative to the path.
+
+With the edge's ladder I expected to need 150 ms. The real edge and the Go viewer, in virtual time with 20% of the viewers, show that half speed alone covers its steps:
+
+| Reserve with the edge's ladder | Median delay | Out of budget |
+|--:|--:|--:|
+| 150 ms | 689 ms | 0.40% |
+| 70 ms | 614 ms | 0.42% |
+| None (chosen) | 556 ms | 0.44% |
 
 ## Joins decide the p99
 
-With sessions of 45 s, 1% of the time is 450 ms of each. In the first run, a tenth of the joins started 200 to 400 ms late and took 2 s to catch up. A cold edge sends one live whole part and then the chunks since it, and the player had taken that part's age as typical. It now waits 15 ms for a chunk, and forgets the ages of whole parts at the first one. It also ignores audio until the video's backlog has arrived, since both share the last mile.
+With sessions of 45 s, 1% of the time is 450 ms of each. In the first run, a tenth of the joins started 200 to 400 ms late and took 2 s to catch up. A cold edge sends one live whole part and then the chunks since it, and the player had taken that part's age as typical. It now waits 15 ms for a chunk, and forgets the ages of whole parts once both tracks stream, which can begin one entry apart. It also ignores audio until the video's backlog has arrived, since both share the last mile.
+
+On mobile links, in the same simulation at 15%, each row on top of the previous unless it says otherwise:
+
+| Join | First frame at p50 | Out of budget | Bitrate share |
+|---|--:|--:|--:|
+| Top rendition; wait for the backlog; take over from the edge after 600 ms of slow transfers | 1,519 ms | 1.56% | 81.3% |
+| Start early; take over only if audio is 700 ms late | 1,355 ms | 1.12% | 86.9% |
+| Start on the middle rendition (rejected) | 590 ms | 0.50% | 79.9% |
+| Start on the lowest | 490 ms | 0.32% | 79.7% |
+| Wait a round trip for the edge's correction; the edge measures with padding | 581 ms | 0.43% | 84.3% |
+
+I expected the early start to be the gain. But the first part of the top rendition is 95 kB, which holds the median link for 300 ms and a slow one for a second, and nothing can overtake it. The last row gives up 90 ms of the first frame for the required bitrate share.
 
 ## Other effects of a short buffer
 

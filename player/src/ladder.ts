@@ -18,7 +18,6 @@ const CONSTRAINT_MEMORY = 20_000;
 const RESERVE_MEMORY = 1500;
 /** The reserve for a step down that the player decides. */
 export const STEP_DOWN_RESERVE = 450;
-const EDGE_STEP_DOWN_RESERVE = 150;
 const MAX_EDGE_OVERLOAD = 200;
 const MAX_AUDIO_LAG = 700;
 const MIN_OWN_DURATION = 15_000;
@@ -114,11 +113,10 @@ export class Ladder {
     return now - this.#constrainedTime < CONSTRAINT_MEMORY;
   }
 
-  /** Returns the buffer that covers a step down while the link is constrained, and otherwise 0. */
+  /** Returns the buffer that covers the ladder's own step down, or audio alone, on a constrained link. */
   findReserve(now: number): number {
     if (this.rendition === AUDIO_ONLY && this.isConstrained(now)) return STEP_DOWN_RESERVE;
-    if (now - this.#constrainedTime >= RESERVE_MEMORY) return 0;
-    return this.isDelegated(now) ? EDGE_STEP_DOWN_RESERVE : STEP_DOWN_RESERVE;
+    return now - this.#constrainedTime < RESERVE_MEMORY && !this.isDelegated(now) ? STEP_DOWN_RESERVE : 0;
   }
 
   /**

@@ -4,7 +4,7 @@
 /** The delay above which a player skips to its target, if it has newer audio. */
 export const MAX_DELAY = 1800;
 /** The reserve for the pause in which an origin moves, and how long it lasts after an entry that announces that. */
-export const HANDOVER_RESERVE = 270;
+export const HANDOVER_RESERVE = 300;
 export const HANDOVER_MEMORY = 3000;
 
 const MAX_BUDGET = 1500;

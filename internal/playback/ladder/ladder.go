@@ -39,9 +39,8 @@ const (
 	// reserveMemory leaves time to return to the normal delay within 5 s of the link's recovery.
 	reserveMemory = 1500 * time.Millisecond
 	// StepDownReserve covers a step down that the player decides: the measurement, a request and
-	// the wait behind the abandoned video. edgeStepDownReserve covers one that the edge decides.
-	StepDownReserve     = 450 * time.Millisecond
-	edgeStepDownReserve = 150 * time.Millisecond
+	// the wait behind the abandoned video. One that the edge decides needs no reserve.
+	StepDownReserve = 450 * time.Millisecond
 
 	// An edge that sees the link keeps audio timely. One that sends too much for maxEdgeOverload,
 	// while audio is maxAudioLag later than it can be, does not see it, as behind a proxy.
@@ -155,17 +154,12 @@ func (l *Ladder) IsConstrained(now time.Duration) bool {
 	return now-l.constrainedTime < constraintMemory
 }
 
-// FindReserve returns the buffer that covers a step down while the link is constrained, and otherwise 0.
+// FindReserve returns the buffer that covers the ladder's own step down, or audio alone, on a constrained link.
 func (l *Ladder) FindReserve(now time.Duration) time.Duration {
-	switch {
-	case l.current == AudioOnly && l.IsConstrained(now):
+	if l.current == AudioOnly && l.IsConstrained(now) || now-l.constrainedTime < reserveMemory && !l.IsDelegated(now) {
 		return StepDownReserve
-	case now-l.constrainedTime >= reserveMemory:
-		return 0
-	case l.IsDelegated(now):
-		return edgeStepDownReserve
 	}
-	return StepDownReserve
+	return 0
 }
 
 // SetEdgeAdapts records whether the serving edge can select the rendition.

@@ -13,7 +13,7 @@ const (
 	MaxDelay = 1800 * time.Millisecond
 	// HandoverReserve covers, with the slower playback of overdue audio, the pause of up to 430 ms in which an origin moves.
 	// A player keeps it for HandoverMemory after each entry that announces that.
-	HandoverReserve = 270 * time.Millisecond
+	HandoverReserve = 300 * time.Millisecond
 	HandoverMemory  = 3 * time.Second
 
 	// maxBudget is the budget of a channel that states none, or a higher one.

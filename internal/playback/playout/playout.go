@@ -355,8 +355,12 @@ func (b *Buffer) tryStart(now time.Duration) {
 	if now < b.StartTime {
 		return
 	}
-	first, position := b.findTargetPosition(now)
-	if now < max(joinDeadline, b.waitingSince+minJoinWait) {
+	first, position := b.findTargetPosition(now, b.Pacer.Target())
+	if now >= max(joinDeadline, b.waitingSince+minJoinWait) {
+		if b.StartsEarly && !b.IsLive {
+			first, position = b.findTargetPosition(now, max(b.Pacer.Target(), ladder.MaxTarget)) // The video is still behind.
+		}
+	} else {
 		for ; len(b.video) > 0 && b.precedesVideo(first) && first+1 < len(b.audio); first++ {
 			position = b.audio[first+1].Start
 		}
@@ -395,11 +399,11 @@ func (b *Buffer) precedesVideo(index int) bool {
 	return 2*b.video[0].StartPoint().Sub(audio.StartPoint()) > audio.End-audio.Start
 }
 
-// findTargetPosition returns the point that was captured the target before now, but
+// findTargetPosition returns the point that was captured target before now, but
 // not later than the start of the newest part or chunk.
-func (b *Buffer) findTargetPosition(now time.Duration) (audioIndex int, position time.Duration) {
+func (b *Buffer) findTargetPosition(now, target time.Duration) (audioIndex int, position time.Duration) {
 	limit := len(b.audio) - 1
-	captured := now - b.Pacer.Target()
+	captured := now - target
 	if !b.isLate {
 		captured = max(captured, now-b.maxDelay+ladder.PartDuration+maxSlowdown) // A skip lands on the start of a part.
 	}
@@ -417,7 +421,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	b.position = position
 	b.delay = b.clock - b.audio[0].Captured - (position - b.audio[0].Start)
 	if b.delay > b.maxDelay {
-		first, _ := b.findTargetPosition(b.clock)
+		first, _ := b.findTargetPosition(b.clock, b.Pacer.Target())
 		gain := b.audio[first].Captured - b.audio[0].Captured
 		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
