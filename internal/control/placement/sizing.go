@@ -13,10 +13,11 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// The assumed cost of serving one viewer whole parts over TLS, in cores and bytes.
+// The assumed cost of serving one viewer whole parts over TLS, in cores and bytes. docs/performance.md has the measurements.
 const (
-	pushViewerCPU, hlsViewerCPU       = 0.00025, 0.0006
-	pushViewerMemory, hlsViewerMemory = 40e3, 64e3
+	// viewerBitCPU is the further cost of one bit/s.
+	pushViewerCPU, hlsViewerCPU, viewerBitCPU = 0.00017, 0.00067, 9e-11
+	pushViewerMemory, hlsViewerMemory         = 40e3, 64e3
 )
 
 // defaultSwitchRate is one rendition switch a minute for each viewer.
@@ -66,6 +67,15 @@ func buildLadder(ladderKbps []float64) (ladder []float64) {
 		ladder = append(ladder, kbps*1000)
 	}
 	return ladder
+}
+
+// computeMeanBitrate returns the bit/s of a viewer, if each rendition has equally many.
+func (w Workload) computeMeanBitrate() (bitrate float64) {
+	ladder := buildLadder(w.LadderKbps)
+	for _, rendition := range ladder {
+		bitrate += rendition / float64(len(ladder))
+	}
+	return bitrate + w.AudioKbps*1000
 }
 
 func (w Workload) validate() error {
@@ -130,7 +140,7 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 			continue
 		}
 		siteViewers := float64(workload.ViewerCount) * description.ViewerShare / totalShare
-		site := describeSite(description, siteViewers, workload.HLSShare)
+		site := describeSite(description, siteViewers, workload)
 		for index := range channels {
 			feed := Feed{
 				Channel: &channels[index], HLSShare: workload.HLSShare, LastMileRoundTrip: workload.LastMileRoundTrip,
@@ -151,11 +161,11 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 }
 
 // describeSite returns a site without feeds that serves viewers.
-func describeSite(description topology.Site, viewers, hlsShare float64) Site {
-	nodes := float64(description.Nodes)
+func describeSite(description topology.Site, viewers float64, workload Workload) Site {
+	nodes, hlsShare := float64(description.Nodes), workload.HLSShare
 	site := Site{Name: description.Name, BackhaulFactor: 1, SwitchRate: defaultSwitchRate, RoundTrip: description.RoundTripMilliseconds}
 	site.Resources = [...]Resource{
-		{Limit: description.CPUCores * nodes, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU)},
+		{Limit: description.CPUCores * nodes, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU + workload.computeMeanBitrate()*viewerBitCPU)},
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
 		{Limit: description.BackhaulMbps * 1e6},
 	}
