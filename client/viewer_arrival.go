@@ -21,7 +21,7 @@ const (
 	// At an edge that was cold, chunks follow the first live part within firstChunkWait.
 	firstChunkWait = 15 * time.Millisecond
 	// joinSwitchWait, after a round trip, is how long an edge takes to measure the path of a join.
-	joinSwitchWait = 60 * time.Millisecond
+	joinSwitchWait = 125 * time.Millisecond
 )
 
 // followsIdle reports whether the stream waited for part, so that it belongs to no backlog.

@@ -22,6 +22,8 @@ The Chromium runs predate the emulator fix in [viewer-ladder.md](viewer-ladder.m
 
 Two responses are the default, because one misses the 300 ms limit on audio gaps and most of the 1% budget on mobile links. `push-single` remains for last miles that are known to be fast, and for load tests.
 
+[edge-adaptation.md](edge-adaptation.md) later made one response the default.
+
 ## The cost of a Go viewer
 
 `net/http`'s client costs two more goroutines per connection, cannot pipeline and hides the timing of reads, so the viewer has its own small HTTP/1.1 client. It first used `http.ReadResponse`, whose header maps were 37% of an LL-HLS viewer's CPU, and now parses the few fields that it needs.

@@ -20,6 +20,7 @@ const RESERVE_MEMORY = 1500;
 export const STEP_DOWN_RESERVE = 450;
 const MAX_EDGE_OVERLOAD = 200;
 const MAX_AUDIO_LAG = 700;
+const MAX_COLLAPSE_LAG = 350;
 const MIN_OWN_DURATION = 15_000;
 const MAX_OWN_DURATION = 480_000;
 const MIN_DWELL = 2000;
@@ -266,7 +267,9 @@ export class Ladder {
     if (this.isDelegated(now)) {
       if (this.#overloadTime === undefined || this.audioLag < MAX_AUDIO_LAG) this.#overloadTime = now;
       this.#constrainedTime = now;
-      if (now - this.#overloadTime < MAX_EDGE_OVERLOAD) return false;
+      // The edge cannot recall what it has sent into a link that has collapsed.
+      const isCollapse = this.audioLag >= MAX_COLLAPSE_LAG && bandwidth < COLLAPSE_RATIO * this.#getBitrate(this.rendition);
+      if (now - this.#overloadTime < MAX_EDGE_OVERLOAD && !isCollapse) return false;
       [this.#delegationTime, this.#overloadTime] = [now + this.#ownDuration, undefined];
       this.#ownDuration = Math.min(2 * this.#ownDuration, MAX_OWN_DURATION);
     }

@@ -32,7 +32,7 @@ const (
 	minRewindLag = 250 * time.Millisecond
 	maxLag       = 700 * time.Millisecond
 	// No player waits for video that is older than maxAge.
-	maxAge = 1400 * time.Millisecond
+	maxAge = 1200 * time.Millisecond
 	// keyframeDuration is the usual size of a keyframe beyond that of another frame, as time at the bitrate.
 	keyframeDuration = 100 * time.Millisecond
 	// The lowest rendition is given up below audioOnlyRatio of its bitrate.

@@ -80,7 +80,7 @@ func (s *fluidSession) switchTo(decision Decision) {
 	switch {
 	case decision.Rendition == AudioOnly:
 		name, s.position = "audio", s.now
-	case decision.Method == Rewind && s.position%s.keyframeInterval > 0:
+	case decision.Method == Rewind && s.position%s.keyframeInterval > 0 && s.now > time.Second:
 		name, s.position = name+" rewound", s.position.Truncate(s.keyframeInterval)
 	}
 	if s.rendition != AudioOnly && decision.Rendition != AudioOnly {
@@ -92,12 +92,11 @@ func (s *fluidSession) switchTo(decision Decision) {
 func TestJoinFindsTheRenditionThatThePathCarries(t *testing.T) {
 	for bitrate, expected := range map[float64]int{50e6: 0, 5e6: 0, 2.2e6: 1, 1e6: 2, 250e3: AudioOnly} {
 		s := newFluidSession(bitrate, time.Second)
-		s.run(350 * time.Millisecond)
+		s.run(400 * time.Millisecond)
 		require.False(t, s.IsJoining(), bitrate)
 		require.Less(t, s.padding, 150e3, bitrate)
-		if s.run(time.Second); expected != 1 { // The round trips make this result late, and a visible step to it waits for credit.
-			require.Equal(t, expected, s.rendition, bitrate)
-		}
+		s.run(2 * time.Second)
+		require.Equal(t, expected, s.rendition, bitrate)
 		s.run(time.Minute)
 		require.Equal(t, expected, s.rendition, bitrate)
 		require.LessOrEqual(t, len(s.switches), 2, bitrate)

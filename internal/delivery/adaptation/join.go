@@ -11,11 +11,13 @@ import (
 
 const (
 	// The first rendition has joinHeadroom, since it has a backlog to catch up.
-	joinHeadroom = 1.4
-	// A path that delivers joinSampleDuration of the top rendition without a queue carries it.
-	joinSampleDuration = 140 * time.Millisecond
+	joinHeadroom = 1.25
+	// The measurement ends once the path has delivered joinSampleDuration of the top rendition.
+	joinSampleDuration = 180 * time.Millisecond
+	// minJoinBusyTime gives the capacity to about a fifth, although acknowledgements come in bursts.
+	minJoinBusyTime = 90 * time.Millisecond
 	// A player waits for a round trip and about restartDuration after its first video.
-	restartDuration = 110 * time.Millisecond
+	restartDuration = 190 * time.Millisecond
 	// maxJoinDuration, plus a round trip, ends the measurement of a path that delivers nearly nothing.
 	maxJoinDuration = 250 * time.Millisecond
 )
@@ -31,7 +33,8 @@ type join struct {
 	startTime  time.Duration
 	startBytes int64
 	topBitrate float64
-	hasQueued  bool
+	// firstHalf is what the path had delivered at half of joinSampleDuration.
+	firstHalf transfer
 }
 
 // IsJoining reports whether the path is still unknown. The caller then samples the connection often.
@@ -46,14 +49,12 @@ func (c *Controller) updateJoin(now time.Duration, ladder *Ladder) Decision {
 	}
 	c.join, c.probe = nil, newProbe(now)
 	c.probe.followsJoin = true
-	if selected > c.rendition || delivered.duration < restartDuration || c.rendition == AudioOnly {
-		c.rendition = selected
-		return Decision{selected, Rewind}
+	decision := Decision{Rendition: selected}
+	if selected > c.rendition || delivered.duration < restartDuration {
+		decision.Method = Rewind
 	}
-	if ladder.findHigher(selected) < 0 {
-		c.rendition = selected
-	}
-	return Decision{Rendition: c.rendition}
+	c.rendition = selected
+	return decision
 }
 
 func (c *Controller) selectJoinRendition(now time.Duration, ladder *Ladder, delivered transfer) (rendition int, isKnown bool) {
@@ -61,14 +62,20 @@ func (c *Controller) selectJoinRendition(now time.Duration, ladder *Ladder, deli
 	if lowest == AudioOnly {
 		return c.rendition, true
 	}
-	c.join.topBitrate, c.join.hasQueued = ladder[top], c.join.hasQueued || c.path.queueDelay > maxProbeLag
+	c.join.topBitrate = ladder[top]
+	sampleBytes := ladder[top] / 8 * joinSampleDuration.Seconds()
 	switch capacity := c.path.getCapacity(now); {
 	case top == lowest:
 		return top, true
-	case capacity > 0 && c.path.busyTime == now:
+	case c.path.recent.duration >= minJoinBusyTime && c.path.busyTime == now:
 		return ladder.selectRendition(capacity / joinHeadroom), true
-	case !c.join.hasQueued && 8*delivered.bytes >= ladder[top]*joinSampleDuration.Seconds():
-		return top, true
+	case delivered.bytes < sampleBytes/2:
+	case c.join.firstHalf.bytes == 0:
+		c.join.firstHalf = delivered
+	case delivered.bytes >= c.join.firstHalf.bytes+sampleBytes/2:
+		// Buffers may have taken the first half. The second may have waited a round trip for the window.
+		duration := max(delivered.duration-c.join.firstHalf.duration-c.path.getBaseRoundTrip(), time.Microsecond)
+		return ladder.selectRendition(transfer{delivered.bytes - c.join.firstHalf.bytes, duration}.getBitrate() / joinHeadroom), true
 	}
 	// Slow start has kept the mean below the capacity, so it needs no headroom.
 	return ladder.selectRendition(delivered.getBitrate()), delivered.duration > maxJoinDuration

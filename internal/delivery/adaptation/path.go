@@ -9,7 +9,7 @@ const (
 	jitterTolerance = 15 * time.Millisecond
 	// capacityWindow is the busy time that the capacity is a mean of, and minBusyTime the least that gives one.
 	capacityWindow = 500 * time.Millisecond
-	minBusyTime    = 40 * time.Millisecond
+	minBusyTime    = 60 * time.Millisecond
 	// capacityLifetime is how long after the path was last busy its capacity is known.
 	capacityLifetime = 1500 * time.Millisecond
 )

@@ -38,7 +38,7 @@ type probe struct {
 	proven        int
 	provenBitrate float64
 
-	// followsJoin is true until the first probe after a join ends. Until then, the top rendition needs no credit.
+	// followsJoin is true until the first probe after a join ends. That probe corrects the join, and needs no credit.
 	followsJoin bool
 	// isRecovering is true after a step down.
 	isRecovering bool
@@ -81,7 +81,7 @@ func (c *Controller) updateProbe(now time.Duration, ladder *Ladder, video Video,
 		c.finishProbe(now, true)
 	default:
 		if p.proven, p.provenBitrate = p.stage, p.bitrate; ladder.findHigher(p.stage) < 0 && (mayStepUp || !p.isRecovering) {
-			c.finishProbe(now, mayStepUp || p.followsJoin)
+			c.finishProbe(now, mayStepUp)
 		} else {
 			c.startStage(now, ladder, ladder.findHigher(p.stage))
 		}
@@ -102,7 +102,7 @@ func (c *Controller) startStage(now time.Duration, ladder *Ladder, stage int) {
 
 func (c *Controller) finishProbe(now time.Duration, mayStepUp bool) {
 	p := &c.probe
-	if mayStepUp {
+	if mayStepUp || p.followsJoin {
 		c.rendition = p.proven
 	}
 	p.followsJoin = false

@@ -73,7 +73,9 @@ func measureSocket(descriptor int) SocketState {
 		WrittenBytes: sentBytes + int64(info.Notsent_bytes), DeliveredBytes: int64(info.Bytes_acked), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		IsPaused: info.Snd_cwnd == bbrMinWindow && info.Ca_state == 0 && info.Rtt < 2*info.Min_rtt,
 	}
-	if info.Sacked > 0 {
+	if info.Unacked <= 1 && info.Ca_state == 0 {
+		state.DeliveredBytes = sentBytes // The peer may delay the acknowledgement of one segment, which is up to 64 KiB on loopback.
+	} else if info.Sacked > 0 {
 		state.DeliveredBytes += (sentBytes - state.DeliveredBytes) * int64(info.Sacked) / int64(max(info.Unacked, info.Sacked))
 	}
 	return state

@@ -48,8 +48,7 @@ type virtualSession struct {
 	pushCount    int
 }
 
-// play returns the viewer's bandwidth estimate at the end.
-func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath, initialBandwidth int) int {
+func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath) {
 	lastMile := emulator.NewLastMile(emulator.Profile{})
 	var hiddenBytes int64
 	for index, step := range s.steps {
@@ -67,7 +66,7 @@ func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath,
 	}
 	defer lastMile.SetProfile(emulator.Profile{}) // A partition would keep the connections open.
 	viewer, err := client.NewViewer(client.ViewerOptions{
-		EdgeURLs: []string{"http://edge"}, Channel: testChannel, InitialBandwidth: initialBandwidth,
+		EdgeURLs: []string{"http://edge"}, Channel: testChannel,
 		Dial: edge.newDialer(lastMile, s.network.RoundTrip+s.network.Jitter, hiddenBytes),
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
@@ -91,7 +90,6 @@ func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath,
 	if err := viewer.Run(ctx); ctx.Err() == nil {
 		assert.NoError(t, err)
 	}
-	return viewer.Status().Bandwidth
 }
 
 func (s *virtualSession) getKbps(at time.Duration) float64 {
@@ -248,7 +246,7 @@ func simulateMobileViewers(t *testing.T, f *fixture, path virtualPath) *mobileTa
 						for _, session := range shard {
 							viewers.Go(func() {
 								time.Sleep(starts[session])
-								session.play(t, edge, path, 0)
+								session.play(t, edge, path)
 							})
 						}
 						viewers.Wait()
@@ -289,6 +287,51 @@ func TestViewersOnMobileLinks(t *testing.T) {
 			all := simulateMobileViewers(t, f, path)
 			assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.6)
 			assert.Less(t, all.longestSilence, 2*time.Second)
+			if *mobileShare >= 0.15 && path.isProxied { // In a smaller sample, one unlucky session decides the scenario's thresholds.
+				assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.8)
+				assert.Less(t, all.getLateShare(), 0.01)
+				assert.Less(t, float64(all.oscillatingCount)/float64(all.ratedCount), 0.05)
+			}
+		})
+	}
+}
+
+// playOnEachPath plays a copy of model on each of virtualPaths, and passes it to check.
+func playOnEachPath(t *testing.T, model virtualSession, check func(*testing.T, *virtualSession)) {
+	f := newFixture(t, servicetest.Options{})
+	model.group = &scenario.ChannelGroup{LadderKbps: []float64{2500, 1200, 500}, AudioKbps: 64, AudioSampleRate: 48000, FrameRate: 30, KeyframeInterval: time.Second}
+	for name, path := range virtualPaths {
+		t.Run(name, func(t *testing.T) {
+			session := model
+			runVirtualShow(t, f, session.group, path, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, path) })
+			t.Log(new(mobileTally).add(&session))
+			check(t, &session)
+		})
+	}
+}
+
+func TestEdgeStepsDownWithoutARequest(t *testing.T) {
+	steps := []scenario.BandwidthStep{{Kbps: 8000}, {At: 6 * time.Second, Kbps: 1900}}
+	playOnEachPath(t, virtualSession{network: scenario.Network{RoundTrip: 60 * time.Millisecond}, steps: steps, length: 12 * time.Second}, func(t *testing.T, s *virtualSession) {
+		var tally mobileTally
+		require.Regexp(t, `0+\[1900\]0*\.?1+$`, tally.add(s))
+		require.Equal(t, 1, s.pushCount)
+	})
+}
+
+func TestAudioContinuesAndVideoReturnsAfterACollapse(t *testing.T) {
+	steps := []scenario.BandwidthStep{{Kbps: 20_000}, {At: 5 * time.Second, Kbps: 130}, {At: 15 * time.Second, Kbps: 20_000}}
+	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			playOnEachPath(t, virtualSession{network: scenario.Network{RoundTrip: roundTrip}, steps: steps, length: 25 * time.Second}, func(t *testing.T, s *virtualSession) {
+				var tally mobileTally
+				require.Regexp(t, `0{5}$`, tally.add(s))
+				require.Less(t, tally.longestVideoWait, 5*time.Second)
+				for index, played := range s.audio[1:] {
+					require.Less(t, played.Start.Sub(s.audio[index].End), 2*time.Second, "silence")
+					require.Less(t, played.Delay, 2*time.Second, "age of the audio")
+				}
+			})
 		})
 	}
 }

@@ -49,6 +49,8 @@ const (
 	maxAudioLag     = 700 * time.Millisecond
 	minOwnDuration  = 15 * time.Second
 	maxOwnDuration  = 8 * time.Minute
+	// Below collapseRatio, audio may be only maxCollapseLag late, which exceeds two retransmissions.
+	maxCollapseLag = 350 * time.Millisecond
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
@@ -371,7 +373,9 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
 		if l.overloadTime == never || l.AudioLag < maxAudioLag {
 			l.overloadTime = now
 		}
-		if l.constrainedTime = now; now-l.overloadTime < maxEdgeOverload {
+		// The edge cannot recall what it has sent into a link that has collapsed.
+		isCollapse := l.AudioLag >= maxCollapseLag && bandwidth < collapseRatio*float64(l.renditions[l.current].Bitrate)
+		if l.constrainedTime = now; now-l.overloadTime < maxEdgeOverload && !isCollapse {
 			return false
 		}
 		l.delegationTime, l.overloadTime, l.ownDuration = now+l.ownDuration, never, min(2*l.ownDuration, maxOwnDuration)

@@ -99,9 +99,11 @@ type stream struct {
 	attemptRead    func(descriptor uintptr) bool
 	lastRead       chunk
 	pipeBufferSize int
-	path           *path
-	drained        chan struct{}
-	endOnce        sync.Once
+	// hasWaited is true if the last read found the socket empty.
+	hasWaited bool
+	path      *path
+	drained   chan struct{}
+	endOnce   sync.Once
 
 	mutex         sync.Mutex // guards the fields below
 	inFlight      []chunk
@@ -124,15 +126,23 @@ func (s *stream) getPath() *path {
 }
 
 func (s *stream) readSource() {
-	for s.waitForWindow() {
+	// dueTime, unless 0, is when the data that waits in the socket should have been read.
+	for dueTime := time.Duration(0); s.waitForWindow(); {
+		s.hasWaited = false
 		next := s.readChunk()
 		if !s.waitForPath() {
 			return
 		}
 		now := readClock()
-		departure, resume := s.path.depart(now, len(next.data))
-		if s.raw != nil && s.path.readAhead > 0 {
-			resume = departure - s.path.readAhead
+		sendTime := now
+		if dueTime > 0 && !s.hasWaited {
+			sendTime = max(dueTime, now-defaultQueue) // A late timer must not leave the link idle.
+		}
+		departure, resume := s.path.depart(sendTime, len(next.data))
+		if dueTime = 0; s.raw != nil && s.path.readAhead > 0 {
+			if resume = departure - s.path.readAhead; resume > sendTime {
+				dueTime = resume
+			}
 		}
 		next.arrival = s.path.alignArrival(departure + s.path.drawDelay(rand.Float64()) + s.path.drawRecoveryDelay(len(next.data)))
 		if s.counter != nil {
@@ -178,6 +188,7 @@ func (s *stream) readSocket(descriptor uintptr) bool {
 	size, err := nonblocking.Read(descriptor, next.data)
 	if size == 0 {
 		next.release()
+		s.hasWaited = true
 		s.lastRead = chunk{err: cmp.Or(err, io.EOF)}
 		return !errors.Is(err, syscall.EAGAIN)
 	}
