@@ -21,6 +21,8 @@ const (
 	switchCost = 16 * time.Second
 	maxCredit  = time.Minute
 	spareRatio = 3.0
+	// A stage that has sent less than minProbeShare of its bitrate, for lack of writes, proves nothing.
+	minProbeShare = 0.75
 	// maxPaddingBurst bounds the padding of one write, as time at the probe's bitrate.
 	maxPaddingBurst = 50 * time.Millisecond
 )
@@ -77,6 +79,8 @@ func (c *Controller) updateProbe(now time.Duration, ladder *Ladder, video Video,
 	case c.path.queueDelay > maxProbeLag && c.path.busyTime == now && c.path.getCapacity(now) < p.bitrate || lag > 5*maxProbeLag:
 		c.finishProbe(now, mayStepUp)
 	case now-p.startTime < stageDuration || c.path.queueDelay > maxProbeLag:
+	case 8*float64(c.path.WrittenBytes-p.startBytes) < minProbeShare*p.bitrate*(now-p.startTime).Seconds():
+		c.finishProbe(now, mayStepUp)
 	case p.stage == spareStage:
 		c.finishProbe(now, true)
 	default:

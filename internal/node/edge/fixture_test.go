@@ -73,7 +73,7 @@ func (s *fakeSource) withLock(access func()) {
 
 // fixture is an edge on real sockets, with a clock that only the test advances.
 type fixture struct {
-	t        *testing.T
+	t        testing.TB
 	cluster  *servicetest.Cluster
 	service  *Service
 	source   *fakeSource
@@ -89,7 +89,7 @@ type fixture struct {
 }
 
 // newFixture returns the first of nodes, or of one default node.
-func newFixture(t *testing.T, options servicetest.Options) *fixture {
+func newFixture(t testing.TB, options servicetest.Options) *fixture {
 	if options.Nodes == nil {
 		options.Nodes = []cluster.Node{{Name: "edge-a", Role: cluster.RoleEdge, Region: "west"}}
 	}
@@ -98,7 +98,7 @@ func newFixture(t *testing.T, options servicetest.Options) *fixture {
 	return startEdge(t, testCluster, options.Nodes[0].Name)
 }
 
-func startEdge(t *testing.T, testCluster *servicetest.Cluster, name string) *fixture {
+func startEdge(t testing.TB, testCluster *servicetest.Cluster, name string) *fixture {
 	node := testCluster.Node(name)
 	plans, err := planclient.New(node.Environment)
 	require.NoError(t, err)
@@ -232,7 +232,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 // pushClient reads a push response.
 type pushClient struct {
-	t      *testing.T
+	t      testing.TB
 	reader *push.Reader
 	close  context.CancelFunc
 }

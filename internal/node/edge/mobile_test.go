@@ -41,11 +41,14 @@ type virtualSession struct {
 	group   *scenario.ChannelGroup
 	network scenario.Network
 	// steps are relative to the join.
-	steps        []scenario.BandwidthStep
-	length       time.Duration
-	joinTime     time.Time
-	audio, video []client.ViewerPlayed
-	pushCount    int
+	steps  []scenario.BandwidthStep
+	length time.Duration
+	// writeInterval is that of the edge in playOnEachPath.
+	writeInterval time.Duration
+	isStreaming   bool
+	joinTime      time.Time
+	audio, video  []client.ViewerPlayed
+	pushCount     int
 }
 
 func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath) {
@@ -299,10 +302,12 @@ func TestViewersOnMobileLinks(t *testing.T) {
 // playOnEachPath plays a copy of model on each of virtualPaths, and passes it to check.
 func playOnEachPath(t *testing.T, model virtualSession, check func(*testing.T, *virtualSession)) {
 	f := newFixture(t, servicetest.Options{})
+	f.service.admission.writeInterval.Store(int64(model.writeInterval))
 	model.group = &scenario.ChannelGroup{LadderKbps: []float64{2500, 1200, 500}, AudioKbps: 64, AudioSampleRate: 48000, FrameRate: 30, KeyframeInterval: time.Second}
 	for name, path := range virtualPaths {
 		t.Run(name, func(t *testing.T) {
 			session := model
+			session.isStreaming = path.isStreaming
 			runVirtualShow(t, f, session.group, path, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, path) })
 			t.Log(new(mobileTally).add(&session))
 			check(t, &session)
@@ -334,4 +339,17 @@ func TestAudioContinuesAndVideoReturnsAfterACollapse(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongerChunksOfABusyEdgeCauseNoStepDown(t *testing.T) {
+	model := virtualSession{
+		network: scenario.Network{RoundTrip: 10 * time.Millisecond}, steps: []scenario.BandwidthStep{{Kbps: 20_000}}, length: 10 * time.Second, writeInterval: 190 * time.Millisecond,
+	}
+	playOnEachPath(t, model, func(t *testing.T, s *virtualSession) {
+		var tally mobileTally
+		require.Regexp(t, `\]0+$`, tally.add(s))
+		if s.isStreaming {
+			require.Less(t, findMedian(tally.delays), 600*time.Millisecond, "each write has the whole interval")
+		}
+	})
 }

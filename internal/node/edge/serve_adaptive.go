@@ -133,7 +133,9 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	if adaptive.hasStarted {
 		e.applyMethod(output, current, decision.Method, now)
 	}
-	adaptive.window = adaptive.controller.GetWindow(elapsed, e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now))
+	bitrate := e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now)
+	// A busy node writes the chunks of a whole interval at once.
+	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
 	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
 }

@@ -27,9 +27,16 @@ type streamingFixture struct {
 	exchange *exchange
 }
 
+// newStreamingFixture has a channel that the service does not list, so the directory never replaces its record.
 func newStreamingFixture(t *testing.T) streamingFixture {
-	f := streamingFixture{fixture: newFixture(t, servicetest.Options{})}
-	f.feed, f.channel = f.newModelFeed(), f.openChannel()
+	f := newFixture(t, servicetest.Options{})
+	channel := f.newModelChannel()
+	t.Cleanup(channel.retire)
+	return startStreaming(f, channel)
+}
+
+func startStreaming(base *fixture, channel *channel) streamingFixture {
+	t, f := base.t, streamingFixture{fixture: base, feed: base.newModelFeed(), channel: channel}
 	f.feed.putPart(f.channel)
 	f.exchange = startPushExchange(t, f.channel, streamingRequest)
 	f.expect("entry", "audio part", "v0 part")
@@ -134,7 +141,8 @@ func TestNodeAtItsLongestWriteIntervalSendsWholeParts(t *testing.T) {
 }
 
 func TestAudioAndEntriesShareTheWriteOfVideo(t *testing.T) {
-	f := newStreamingFixture(t)
+	base := newFixture(t, servicetest.Options{})
+	f := startStreaming(base, base.openChannel())
 	f.channel.mutex.Lock()
 	f.service.coalescingTimeout = time.Hour
 	f.channel.mutex.Unlock()

@@ -31,7 +31,7 @@ func listURIs(playlist string) (uris []string) {
 	return uris
 }
 
-func assertEndsAt(t *testing.T, response result, entry *media.IndexEntry) {
+func assertEndsAt(t testing.TB, response result, entry *media.IndexEntry) {
 	t.Helper()
 	require.Equal(t, http.StatusOK, response.status, response.body)
 	assert.Contains(t, response.body, fmt.Sprintf(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="%d.m4s`, entry.Index+1))
