@@ -31,8 +31,9 @@ const (
 	// A player absorbs minRewindLag in its buffer, and up to maxLag by playing more slowly.
 	minRewindLag = 250 * time.Millisecond
 	maxLag       = 700 * time.Millisecond
-	// No player waits for video that is older than maxAge.
-	maxAge = 1200 * time.Millisecond
+	// No player waits for video that is older than maxAge, unless the path catches up at catchUpRatio times its bitrate.
+	catchUpRatio = 2
+	maxAge       = 1200 * time.Millisecond
 	// keyframeDuration is the usual size of a keyframe beyond that of another frame, as time at the bitrate.
 	keyframeDuration = 100 * time.Millisecond
 	// The lowest rendition is given up below audioOnlyRatio of its bitrate.
@@ -181,7 +182,7 @@ func (c *Controller) lower(now time.Duration, rendition int) {
 // selectMethod compares the lags that the ways to a lower rendition cause.
 func (c *Controller) selectMethod(now time.Duration, ladder *Ladder, video Video, lag time.Duration) Decision {
 	decision, capacity := Decision{Rendition: c.rendition}, c.path.getCapacity(now)
-	if lag > minRewindLag && video.Age+c.path.queueDelay > maxAge {
+	if lag > minRewindLag && video.Age+c.path.queueDelay > maxAge && capacity > 0 && capacity < catchUpRatio*video.Bitrate {
 		decision.Method = Skip
 	}
 	if c.rendition <= video.Rendition || c.rendition == AudioOnly || capacity == 0 || !c.path.isBusy() {

@@ -20,6 +20,8 @@ type fluidSession struct {
 	bitrate                          float64
 	// isAckStalled withholds acknowledgements, as a retransmission does.
 	isAckStalled bool
+	// isEdgePaused stops the samples and the writes.
+	isEdgePaused bool
 	// departed has the bytes that had left the link at each step.
 	departed          []float64
 	written, acked    float64
@@ -49,6 +51,9 @@ func (s *fluidSession) run(duration time.Duration) {
 		if s.departed = append(s.departed, departed); !s.isAckStalled {
 			s.acked = max(s.acked, s.departed[max(0, len(s.departed)-1-int(s.roundTrip/testStep))])
 		}
+		if s.isEdgePaused {
+			continue
+		}
 		sample := Sample{WrittenBytes: int64(s.written), DeliveredBytes: int64(s.acked), RoundTrip: s.roundTrip}
 		backlog := max(0, s.now-testStep-s.position)
 		s.apply(s.Update(s.now, sample, &testLadder, Video{
@@ -61,7 +66,8 @@ func (s *fluidSession) run(duration time.Duration) {
 
 func (s *fluidSession) apply(decision Decision) {
 	size, window := 0.0, float64(s.GetWindow(s.now, s.getBitrate()))
-	if decision.Method == Skip {
+	if decision.Method == Skip && s.position < s.now.Truncate(s.keyframeInterval) {
+		s.switches = append(s.switches, "skip")
 		s.position = max(s.position, s.now.Truncate(s.keyframeInterval))
 	}
 	for ; s.position < s.now && (size < window || s.rendition == AudioOnly); s.position += testStep {
@@ -135,6 +141,20 @@ func TestRetransmissionsAndALongerRouteCauseNoStepDown(t *testing.T) {
 	s.run(time.Second)
 	s.roundTrip += 150 * time.Millisecond
 	s.run(10 * time.Second)
+	require.Equal(t, []string{"v0"}, s.switches)
+	require.Less(t, s.now-s.position, 2*testStep)
+}
+
+func TestPausesOfTheEdgeCauseNoStepDownOrSkip(t *testing.T) {
+	s := newFluidSession(50e6, time.Second)
+	s.run(5 * time.Second)
+	for range 3 {
+		s.isEdgePaused = true
+		s.run(500 * time.Millisecond)
+		s.isEdgePaused = false
+		s.run(2 * testStep)
+	}
+	s.run(5 * time.Second)
 	require.Equal(t, []string{"v0"}, s.switches)
 	require.Less(t, s.now-s.position, 2*testStep)
 }

@@ -108,7 +108,8 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 	p.measureQueue(now)
 	busy.bytes = float64(sample.DeliveredBytes - previous.DeliveredBytes)
 	switch {
-	case sample.IsPaused || previous.IsPaused || !p.isBusy():
+	// A path that has delivered everything during a long interval has waited for the edge.
+	case sample.IsPaused || previous.IsPaused || !p.isBusy() || p.writeCount == 0 && interval > maxSampleInterval:
 		p.raiseCapacity(transfer{busy.bytes, p.stalledTime + interval})
 		p.stalledTime, p.hasProgressed = 0, false
 		return transfer{}

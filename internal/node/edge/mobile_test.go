@@ -23,9 +23,11 @@ import (
 )
 
 var (
-	mobileShare  = flag.Float64("mobile-share", 0.01, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
+	mobileShare  = flag.Float64("mobile-share", 0.006, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
 	mobileCharts = flag.Bool("mobile-charts", false, `print each session's samples: a rendition, "." for no video, "H" for hold, "L" for late`)
 )
+
+func isQuickRun() bool { return *mobileShare < 0.05 }
 
 const sampleDuration = 200 * time.Millisecond
 
@@ -236,7 +238,11 @@ func listMobileSessions(s *scenario.Scenario) map[*scenario.ChannelGroup]map[*vi
 }
 
 func simulateMobileViewers(t *testing.T, f *fixture, path virtualPath) *mobileTally {
-	s, err := scenario.Load("../../../scenarios/mobile-viewers.yaml", func(s *scenario.Scenario) { s.Scale.Viewers = *mobileShare })
+	s, err := scenario.Load("../../../scenarios/mobile-viewers.yaml", func(s *scenario.Scenario) {
+		if s.Scale.Viewers = *mobileShare; isQuickRun() {
+			s.Duration = 20 * time.Second
+		}
+	})
 	require.NoError(t, err)
 	sessions := listMobileSessions(s)
 	t.Run("shows", func(t *testing.T) {
@@ -286,6 +292,9 @@ var virtualPaths = map[string]virtualPath{
 func TestViewersOnMobileLinks(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	for name, path := range virtualPaths {
+		if isQuickRun() && path.isStreaming != path.isProxied {
+			continue // A quick run has each kind of feed and of socket once.
+		}
 		t.Run(name, func(t *testing.T) {
 			all := simulateMobileViewers(t, f, path)
 			assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.6)

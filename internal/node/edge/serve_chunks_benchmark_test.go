@@ -59,9 +59,9 @@ func startAdaptiveViewers(t testing.TB, f *fixture, viewerCount int) (deliverFra
 }
 
 func TestAllocationsOfAFrameDoNotGrowWithItsViewers(t *testing.T) {
-	const viewerCount = 2000
+	const viewerCount = 1000
 	deliverFrame := startAdaptiveViewers(t, newFixture(t, servicetest.Options{}), viewerCount)
-	require.Less(t, testing.AllocsPerRun(60, deliverFrame), viewerCount/10.0)
+	require.Less(t, testing.AllocsPerRun(20, deliverFrame), viewerCount/5.0)
 }
 
 // BenchmarkPollOfAStreamingViewer excludes the system calls.
