@@ -1,0 +1,147 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { FramePublisher } from "../src/frame-publisher";
+import { type Acknowledgement, AUDIO_TRACK, VIDEO_TRACK } from "../src/protocol";
+import { MockCluster } from "./mock-cluster";
+
+const STEP = 20;
+
+/** A host that writes one audio frame each STEP, and one picture with every second one. */
+async function startShow(context: TestContext, socketUrls = ["ws://a"]) {
+  const cluster = new MockCluster(context);
+  const acknowledgements: Acknowledgement[] = [];
+  const publisher = await FramePublisher.open({
+    socketUrls,
+    channel: "ch0",
+    streamKey: "key",
+    onAcknowledgement: (item) => acknowledgements.push(item),
+  });
+  context.after(() => publisher.close());
+  publisher.configure(AUDIO_TRACK, Uint8Array.of(1));
+  publisher.configure(VIDEO_TRACK, Uint8Array.of(2));
+  let count = 0;
+  const run = async (duration: number) => {
+    for (const end = count + duration / STEP; count < end; count++) {
+      const times = { decodeTime: 1000 * STEP * count, captureTime: performance.now() };
+      publisher.writeFrame({ track: AUDIO_TRACK, keyframe: true, ...times, data: new Uint8Array(100) });
+      if (count % 2 === 0)
+        publisher.writeFrame({ track: VIDEO_TRACK, keyframe: count % 50 === 0, ...times, data: new Uint8Array(3000) });
+      await cluster.advance(STEP);
+    }
+  };
+  const finish = async () => {
+    const finished = publisher.finish(true);
+    await cluster.advance(5000);
+    const { writtenFrames, savedFrames } = publisher.getStats();
+    assert.deepEqual([savedFrames, cluster.frames.size, cluster.hasEnded], [writtenFrames, writtenFrames, true]);
+    assert.equal(acknowledgements.length, writtenFrames, "each frame has one outcome");
+    await finished;
+    assert.equal(cluster.sockets.size, 0, "open sockets");
+  };
+  return { cluster, publisher, run, finish };
+}
+
+test("any node leads to the origin, and only the replicas stay connected", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context, ["ws://down", "ws://d"]);
+  await run(2000);
+  assert.equal(publisher.getStats().originUrl, "ws://a");
+  assert.deepEqual([...cluster.sockets].map(({ url }) => url).sort(), [
+    "ws://a",
+    "ws://a",
+    "ws://b",
+    "ws://b",
+    "ws://c",
+    "ws://c",
+  ]);
+  await finish();
+});
+
+test("a new origin gets the unacknowledged frames unchanged and live", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context);
+  await run(2000);
+  cluster.losesAcknowledgements = true;
+  await run(400);
+  cluster.losesAcknowledgements = false;
+  cluster.moveOrigin("ws://b");
+  await run(1000);
+  assert.equal(publisher.getStats().originUrl, "ws://b");
+  assert.ok(cluster.resentCount >= 30, `${cluster.resentCount} frames were resent`);
+  assert.equal(cluster.backlogCount, 0);
+  await finish();
+});
+
+test("a silent origin is replaced by a claim within 2 s", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context);
+  await run(2000);
+  cluster.silentUrls.add("ws://a");
+  await run(1500);
+  assert.equal(publisher.getStats().originUrl, "ws://b");
+  await finish();
+});
+
+test("after an outage of the host's network the origin stays, and the rest follows as backlog", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context);
+  await run(2000);
+  for (const url of cluster.replicaUrls) cluster.silentUrls.add(url);
+  await run(20_000);
+  assert.deepEqual([publisher.getStats().originUrl, publisher.measureVideoWait()], [undefined, 0]);
+  cluster.silentUrls.clear();
+  await run(2000);
+  assert.equal(publisher.getStats().originUrl, "ws://a");
+  await finish();
+  assert.ok(cluster.backlogCount > 1400, `${cluster.backlogCount} backlog frames`);
+});
+
+test("a reconnect keeps the session", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context);
+  await run(1000);
+  publisher.reconnect();
+  await run(1000);
+  await finish();
+  assert.equal(cluster.sessions.size, 1);
+});
+
+test("a step of the cluster's clock is a discontinuity", async (context) => {
+  const { cluster, run, finish } = await startShow(context);
+  await run(1000);
+  cluster.clockOffset += 60e6;
+  await run(1000);
+  await finish();
+  assert.deepEqual([...cluster.discontinuities], [0, 1]);
+});
+
+test("only the origin's refusal of the key stops the publisher", async (context) => {
+  const { cluster, publisher, run } = await startShow(context);
+  await run(1000);
+  cluster.refuse("ws://b", 1);
+  await run(1000);
+  assert.equal(publisher.getStats().originUrl, "ws://a");
+  cluster.refuse("ws://a", 1);
+  await run(1000);
+  assert.equal((await publisher.done)?.code, "unauthorized");
+  assert.equal(cluster.sockets.size, 0);
+  await assert.rejects(publisher.finish(true), { code: "unauthorized" });
+});
+
+test("the publisher never returns to an earlier generation", async (context) => {
+  const { cluster, publisher, run } = await startShow(context);
+  await run(1000);
+  cluster.generation--;
+  cluster.moveOrigin("ws://b");
+  await run(1000);
+  assert.equal(publisher.getStats().originUrl, undefined);
+  await run(16_000);
+  assert.equal((await publisher.done)?.code, "cluster-restored");
+});
+
+test("bad input names its cause", async (context) => {
+  const options = { socketUrls: ["ws://a"], channel: "ch0", streamKey: "key" };
+  await assert.rejects(FramePublisher.open({ ...options, socketUrls: ["livedge://a:1"] }), /must start with ws:/);
+  await assert.rejects(FramePublisher.open({ ...options, streamKey: "" }), /streamKey length 0/);
+  const { publisher } = await startShow(context);
+  const frame = { track: AUDIO_TRACK, keyframe: true, decodeTime: 0, captureTime: 0, data: new Uint8Array(1) };
+  assert.throws(() => publisher.configure(2, frame.data), /track 2/);
+  assert.throws(() => publisher.writeFrame({ ...frame, track: VIDEO_TRACK + 1 }), /no configuration/);
+  assert.throws(() => publisher.writeFrame({ ...frame, data: new Uint8Array(6145) }), /frame size 6145/);
+  assert.throws(() => publisher.writeFrame({ ...frame, decodeTime: 0.5 }), /decodeTime 0.5/);
+});
