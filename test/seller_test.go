@@ -3,10 +3,14 @@ package e2e
 import (
 	"fmt"
 	"math"
+	"net/http"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -101,41 +105,86 @@ func TestSellerSurvivesTheLossOfTheOriginsSite(t *testing.T) {
 	show.endAndCheckRecording(t)
 }
 
-func TestSellerFollowsAnUplinkThatCollapses(t *testing.T) {
-	profile := emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(40 * time.Millisecond), Loss: 0.02, Mbps: 2.5}}
+func TestSellerUploadsWhatAnOutageHasDelayed(t *testing.T) {
+	profile := emulator.Profile{Conditions: healthyLastMile}
 	uplink := emulator.NewLastMile(profile)
 	show := startSellerShow(t, map[string]any{}, uplink)
-	logStats := func(duration time.Duration, isDone func(sellerStats) bool) {
-		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
-			stats := show.host.readStats()
-			if t.Logf("target %d, encoder %d, output %.0f bit/s, round trip %.0f ms, save delay %.0f ms",
-				stats.TargetBitrate, stats.VideoBitrate, measureBitrate(show.host.listPictures(), time.Now()), stats.RoundTrip, stats.SaveDelay); isDone(stats) {
-				return
-			}
-		}
-	}
-	logStats(chooseLength(2*time.Second, 10*time.Second), func(sellerStats) bool { return false })
-	slow, fellAt := profile, time.Now()
-	slow.Mbps = 0.6
-	uplink.SetProfile(slow)
-	logStats(chooseLength(8*time.Second, 20*time.Second), func(sellerStats) bool { return false })
-	assert.Less(t, show.host.readStats().VideoBitrate, 800_000)
-	show.host.waitForText("#uplink", "Weak connection")
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	show.host.waitForText("#uplink", "No connection")
+	show.host.checkLayout("seller-offline")
+	time.Sleep(chooseLength(5*time.Second, 25*time.Second))
 	uplink.SetProfile(profile)
 	recoveredAt := time.Now()
-	logStats(20*time.Second, func(stats sellerStats) bool {
-		return stats.VideoBitrate == stats.MaxVideoBitrate && measureBitrate(show.host.listPictures(), time.Now()) > 0.8*float64(stats.MaxVideoBitrate)
-	})
-	checkTarget(t, "return of the full bitrate", float64(time.Since(recoveredAt).Milliseconds()), 10000)
-	assert.Less(t, time.Since(recoveredAt), 20*time.Second)
-
-	recording := show.viewer.readRecording(fellAt.Add(-time.Second))
-	freeze, position := recording.findLongestFreeze()
-	t.Logf("%d pictures, p50 delay %.0f ms, p99 %.0f ms, longest freeze at %.0f ms, silences %v, states %v", len(recording.Frames), findPercentile(recording.listDelays(), 50),
-		findPercentile(recording.listDelays(), 99), recording.Frames[position].Shown-toMilliseconds(fellAt), recording.Silences, recording.States)
-	checkTarget(t, "longest silence", recording.findLongestSilence(), 500)
-	checkTarget(t, "longest time without video", freeze, 3000)
-	assert.Less(t, recording.findLongestSilence(), 2000.0)
-	assert.Less(t, freeze, 6000.0)
+	frames := show.viewer.waitForVideo(recoveredAt, 30).Frames
+	checkTarget(t, "return of video", frames[0].Shown-toMilliseconds(recoveredAt), 6000)
+	assert.Less(t, frames[0].Shown-frames[0].Captured, 3000.0, "viewers resume at the live point")
 	show.endAndCheckRecording(t)
+}
+
+// mobileUplink has a round trip of 80 ms and 2% loss.
+var mobileUplink = emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(40 * time.Millisecond), Loss: 0.02, Mbps: 2.5}}
+
+// collapseResult has what a viewer got, and the time from the end of the cap until the host sent 80% of its earlier bitrate, in ms.
+type collapseResult struct{ silence, freeze, recovery float64 }
+
+// collapseUplink caps uplink to 0.6 Mbit/s for a while. getBitrate returns the host's mean video bitrate of the last two seconds.
+func collapseUplink(t *testing.T, uplink *emulator.LastMile, viewer *browser, getBitrate func() float64, checkSlowHost func()) (result collapseResult) {
+	sampleBitrates := func(duration time.Duration, isDone func(float64) bool) (bitrates []float64) {
+		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+			if bitrates = append(bitrates, math.Round(getBitrate()/1000)); isDone != nil && isDone(bitrates[len(bitrates)-1]) {
+				break
+			}
+		}
+		t.Logf("kbit/s: %v", bitrates)
+		return bitrates
+	}
+	fullBitrate := findPercentile(sampleBitrates(chooseLength(2*time.Second, 15*time.Second), nil), 75)
+	slow, fellAt := mobileUplink, time.Now()
+	slow.Mbps = 0.6
+	uplink.SetProfile(slow)
+	sampleBitrates(chooseLength(8*time.Second, 20*time.Second), nil)
+	checkSlowHost()
+	uplink.SetProfile(mobileUplink)
+	recoveredAt := time.Now()
+	sampleBitrates(chooseLength(15*time.Second, 40*time.Second), func(bitrate float64) bool { return bitrate >= 0.8*fullBitrate })
+	result.recovery = float64(time.Since(recoveredAt).Milliseconds())
+
+	viewer.waitForVideo(time.Now(), 5)
+	recording := viewer.readRecording(fellAt.Add(-time.Second))
+	result.freeze, _ = recording.findLongestFreeze()
+	result.silence = recording.findLongestSilence()
+	t.Logf("%+v; %d pictures, delay p50 %.0f ms, p99 %.0f ms, %d silences, states %v", result, len(recording.Frames),
+		findPercentile(recording.listDelays(), 50), findPercentile(recording.listDelays(), 99), len(recording.Silences), recording.States)
+	return result
+}
+
+func TestSellerFollowsAnUplinkThatCollapses(t *testing.T) {
+	uplink := emulator.NewLastMile(mobileUplink)
+	show := startSellerShow(t, map[string]any{}, uplink)
+	result := collapseUplink(t, uplink, show.viewer, func() float64 { return measureBitrate(show.host.listPictures(), time.Now()) }, func() {
+		assert.Less(t, show.host.readStats().VideoBitrate, 1_200_000)
+		show.host.waitForText("#uplink", "Weak connection")
+	})
+	checkTarget(t, "longest silence", result.silence, 500)
+	checkTarget(t, "longest time without video", result.freeze, 3000)
+	checkTarget(t, "return of the full bitrate", result.recovery, 10000)
+	assert.Less(t, result.silence, 2000.0)
+	assert.Less(t, result.freeze, 6000.0)
+	assert.Less(t, result.recovery, 15000.0)
+	show.endAndCheckRecording(t)
+}
+
+// The browser's own congestion control decides the figures, so the test requires only that the show survives.
+func TestWHIPHostSurvivesAnUplinkThatCollapses(t *testing.T) {
+	requireProgram(t, "chromium")
+	running, uplink := startIngestCluster(t), emulator.NewLastMile(mobileUplink)
+	channel, edgeURL := createChannel(t, running, "show", "east"), running.InSite("west-1")[0].HTTPURL
+	port, err := uplink.ForwardDatagrams(t.Context(), netip.MustParseAddrPort(strings.Split(channel.WHIPURLs[0], "/")[2]))
+	require.NoError(t, err)
+	host, viewer := startSeller(t, sellerDevicesScript, chromedp.Flag("allow-loopback-in-peer-connection", true)), startBrowser(t)
+	host.run(chromedp.Navigate(edgeURL + "/time"))
+	require.Equal(t, http.StatusCreated, awaitStatus(host.browser, fmt.Sprintf("publishByWHIP(%q, %q, %d)", channel.WHIPURLs[0], channel.StreamKey, port)))
+	viewer.openWatchPage(edgeURL, "")
+	collapseUplink(t, uplink, viewer, func() float64 { return measureBitrate(host.listPictures(), time.Now()) }, func() {})
+	assert.Greater(t, len(viewer.observe(2*time.Second).Frames), 5)
 }

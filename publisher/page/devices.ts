@@ -17,7 +17,10 @@ export class Devices {
   private meter: { context: AudioContext; analyser: AnalyserNode; source?: AudioNode } | undefined;
   private opening = Promise.resolve();
 
-  constructor(private readonly onChange: () => void) {}
+  constructor(
+    private readonly onChange: () => void,
+    private readonly onLoss: (kind: Kind) => void,
+  ) {}
 
   findTrack(kind: Kind): MediaStreamTrack | undefined {
     return this.stream.getTracks().find((track) => track.kind === kind && track.readyState === "live");
@@ -27,20 +30,21 @@ export class Devices {
     return this.findTrack("video") !== undefined && this.findTrack("audio") !== undefined;
   }
 
-  /** Opens each kind that has no live track. It prefers the device that was last used. */
-  open(): Promise<void> {
-    return this.runInOrder(() => this.openMissing());
+  /** Opens each of kinds that has no live track. It prefers the device that was last used. */
+  open(kinds: Kind[] = ["video", "audio"]): Promise<void> {
+    return this.runInOrder(() => this.openMissing(kinds));
   }
 
   /** Changes to another device. If that fails, it returns to the previous one and rejects. */
   select(kind: Kind, deviceId: string): Promise<void> {
     return this.runInOrder(async () => {
       // A phone opens only one camera at a time.
-      this.findTrack(kind)?.stop();
+      const previous = this.findTrack(kind);
+      previous?.stop();
       try {
         await this.addTracks({ [kind]: { ...CONSTRAINTS[kind], deviceId: { exact: deviceId } } });
       } catch (error) {
-        await this.openMissing();
+        if (previous) await this.openMissing([kind]);
         throw error;
       }
     });
@@ -64,8 +68,8 @@ export class Devices {
     return result;
   }
 
-  private async openMissing(): Promise<void> {
-    const kinds = (["video", "audio"] as const).filter((kind) => !this.findTrack(kind));
+  private async openMissing(candidates: Kind[]): Promise<void> {
+    const kinds = candidates.filter((kind) => !this.findTrack(kind));
     if (kinds.length === 0) return;
     await this.addTracks(
       Object.fromEntries(kinds.map((kind) => [kind, { ...CONSTRAINTS[kind], deviceId: this.deviceIds[kind] }])),
@@ -76,9 +80,10 @@ export class Devices {
     const added = (await navigator.mediaDevices.getUserMedia(constraints)).getTracks();
     for (const track of added) {
       this.deviceIds[track.kind as Kind] = track.getSettings().deviceId;
-      track.onended = track.onmute = track.onunmute = this.onChange;
+      track.onended = () => this.onLoss(track.kind as Kind);
     }
-    this.stream = new MediaStream([...this.stream.getTracks().filter(({ readyState }) => readyState === "live"), ...added]);
+    const kept = this.stream.getTracks().filter(({ kind }) => !added.some((track) => track.kind === kind));
+    this.stream = new MediaStream([...kept, ...added]);
     this.setMuted(this.isMuted);
     this.onChange();
     if (constraints.audio) this.connectMeter();

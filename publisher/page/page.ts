@@ -67,7 +67,10 @@ class SellerPage {
   private wakeLock: WakeLockSentinel | undefined;
   private readonly credentials = { channel: location.pathname.split("/").at(-1) ?? "", streamKey: takeStreamKey() };
   private readonly poller = new StatusPoller(new URL("../socket", location.href).href.replace(/^http/, "ws"), this.credentials);
-  private readonly devices = new Devices(() => this.applyDevices());
+  private readonly devices = new Devices(
+    () => this.applyDevices(),
+    (kind) => void this.handleDeviceLoss(kind),
+  );
   private readonly selects = {
     video: getElement<HTMLSelectElement>("camera"),
     audio: getElement<HTMLSelectElement>("microphone"),
@@ -111,6 +114,11 @@ class SellerPage {
     await this.listDevices();
   }
 
+  /** Another microphone takes over by itself. Another camera may show what the seller does not intend to. */
+  private handleDeviceLoss(kind: Kind): Promise<void> {
+    return kind === "audio" ? this.changeDevices(this.devices.open([kind])) : this.listDevices();
+  }
+
   private applyDevices(): void {
     const [preview, { stream }] = [getElement<HTMLVideoElement>("preview"), this.devices];
     if (preview.srcObject === stream) return;
@@ -138,7 +146,7 @@ class SellerPage {
 
   /** Reports whether the channel has a host, which is another one while this page has no broadcast. */
   private hasOtherHost(): boolean {
-    return this.phase === "preview" && ["live", "degraded"].includes(this.poller.status?.state ?? "");
+    return !this.broadcast && this.phase !== "connecting" && ["live", "degraded"].includes(this.poller.status?.state ?? "");
   }
 
   private async runAction(): Promise<void> {
@@ -179,7 +187,7 @@ class SellerPage {
       this.outcome = ["The show has ended", lostCount ? `${lostCount} frames are not in the recording.` : "All of it is saved."];
     else if ((error as { code?: string }).code !== "closed") this.outcome = describeFailure(error);
     else if (!wasConnecting) this.outcome = ["The upload was stopped", "The rest of the show is not in the recording."];
-    this.broadcast = undefined;
+    this.broadcast = this.poller.status = undefined;
     void this.wakeLock?.release();
     getElement<HTMLDialogElement>("confirmation").close();
     this.setPhase(error ? "preview" : "ended");

@@ -3,6 +3,8 @@ import { type ChannelStatus, fetchStatus, PublishError } from "../src/publisher"
 /** The pause between two requests, in ms, while the origin delays its answers and otherwise. */
 const LIVE_INTERVAL = 250;
 const IDLE_INTERVAL = 2000;
+/** A node confirms each refusal with the registry. */
+const REFUSED_INTERVAL = 10_000;
 
 /** Follows a channel's status: at the origin during a show, and otherwise at any node that answers. */
 export class StatusPoller {
@@ -28,7 +30,7 @@ export class StatusPoller {
       const originUrl = findOriginUrl();
       await this.poll(originUrl);
       onUpdate();
-      const interval = originUrl && this.status ? LIVE_INTERVAL : IDLE_INTERVAL;
+      const interval = this.refusal ? REFUSED_INTERVAL : originUrl && this.status ? LIVE_INTERVAL : IDLE_INTERVAL;
       for (let waited = 0; waited < interval && findOriginUrl() === originUrl; waited += LIVE_INTERVAL) {
         await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL));
       }

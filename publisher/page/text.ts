@@ -25,7 +25,7 @@ const FAILURES: Record<PublishErrorCode, Notice> = {
 export function describeFailure(error: unknown): Notice {
   const { code, message } = error as { code?: PublishErrorCode; message?: string };
   const [title, advice] = (code && FAILURES[code]) || FAILURES.closed;
-  return [title, `${advice} (${message ?? String(error)})`];
+  return [title, `${advice} Cause: ${message ?? String(error)}`];
 }
 
 /** Describes an error of getUserMedia. */

@@ -58,7 +58,8 @@
     return destination.stream.getAudioTracks()[0];
   }
 
-  navigator.mediaDevices.getUserMedia = async ({ video, audio }) => {
+  const getRealMedia = navigator.mediaDevices?.getUserMedia.bind(navigator.mediaDevices);
+  (navigator.mediaDevices ?? {}).getUserMedia = async ({ video, audio }) => {
     const tracks = audio ? [await openMicrophone()] : [];
     if (video) {
       tracks.push(new MediaStreamTrackGenerator({ kind: "video" }));
@@ -88,5 +89,28 @@
       encodedSide = Math.max(config.width, config.height);
       super.configure(config);
     }
+  };
+
+  /** Publishes the same devices at the same 2 Mbit/s by WHIP, with the media sent to port. It returns the HTTP status. */
+  globalThis.publishByWHIP = async (url, streamKey, port) => {
+    // The permission lets the browser use every interface, also on a machine without a default route.
+    (await getRealMedia({ audio: true })).getTracks()[0].stop();
+    const stream = await navigator.mediaDevices.getUserMedia({ audio: true, video: true });
+    const peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+    const options = { direction: "sendonly", streams: [stream] };
+    peer.addTransceiver(stream.getAudioTracks()[0], options);
+    const { sender } = peer.addTransceiver(stream.getVideoTracks()[0], { ...options, sendEncodings: [{ maxBitrate: 2e6 }] });
+    await peer.setLocalDescription();
+    const headers = { Authorization: `Bearer ${streamKey}`, "Content-Type": "application/sdp" };
+    const response = await fetch(url, { method: "POST", headers, body: peer.localDescription.sdp });
+    await peer.setRemoteDescription({ type: "answer", sdp: (await response.text()).replace(/ \d+ typ host/g, ` ${port} typ host`) });
+    let sentBytes = 0;
+    setInterval(async () => {
+      const stats = [...(await sender.getStats()).values()].find(({ type }) => type === "outbound-rtp");
+      const payloadBytes = stats.bytesSent - stats.retransmittedBytesSent;
+      encodedPictures.push({ time: Date.now(), size: payloadBytes - sentBytes });
+      [sentBytes, encodedSide] = [payloadBytes, stats.frameWidth ?? encodedSide];
+    }, 100);
+    return response.status;
   };
 })();

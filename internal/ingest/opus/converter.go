@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/system/childlimit"
 )
 
 const (
@@ -40,6 +41,9 @@ const (
 
 // ErrNoFFmpeg reports a node that cannot convert Opus.
 var ErrNoFFmpeg = errors.New("converting Opus audio to AAC needs ffmpeg, which is not in this node's PATH")
+
+// limits are several times what a conversion takes: about 0.03 cores and 51 MiB.
+var limits = childlimit.Limits{Cores: 0.25, Burst: 3 * time.Second, ResidentBytes: 256 << 20}
 
 var arguments = strings.Fields("-nostdin -loglevel error -max_alloc 16777216 -probesize 32 -analyzeduration 0 -threads 1 -f ogg -i pipe:0 " +
 	"-filter_threads 1 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts pipe:1")
@@ -66,7 +70,7 @@ type Converter struct {
 // segment states that the input from firstSample on has the timestamps from ticks on.
 type segment struct{ firstSample, ticks int64 }
 
-// Start runs ffmpeg, and writes its AAC frames to queue. If ffmpeg fails, that finishes queue.
+// Start runs ffmpeg, and writes its AAC frames to queue. If ffmpeg fails or exceeds its limits, that finishes queue.
 func Start(queue *source.Queue) (*Converter, error) {
 	ctx, kill := context.WithCancel(context.Background())
 	command, diagnostics := exec.CommandContext(ctx, "ffmpeg", arguments...), &prefixBuffer{}
@@ -80,7 +84,14 @@ func Start(queue *source.Queue) (*Converter, error) {
 		return nil, fmt.Errorf("start ffmpeg: %w", err)
 	}
 	c := &Converter{input: input, kill: kill, writtenSamples: -oggPreSkip}
+	go func() {
+		if err := childlimit.Watch(ctx, command.Process.Pid, limits); err != nil {
+			queue.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg: %w", err))
+			kill()
+		}
+	}()
 	c.reader.Go(func() {
+		defer kill()
 		c.readFrames(bufio.NewReader(output), queue)
 		if err := command.Wait(); err != nil {
 			queue.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg: %w: %s", err, diagnostics.text))

@@ -87,3 +87,15 @@ func TestMissingFFmpegIsNamed(t *testing.T) {
 	_, err := Start(source.NewQueue())
 	require.ErrorIs(t, err, ErrNoFFmpeg)
 }
+
+func TestConversionEndsWhenFFmpegExceedsItsMemory(t *testing.T) {
+	runFFmpeg(t, nil, "-version")
+	previous, queue := limits, source.NewQueue()
+	limits.ResidentBytes = 1 << 20
+	t.Cleanup(func() { limits = previous })
+	converter, err := Start(queue)
+	require.NoError(t, err)
+	defer converter.Close()
+	_, err = queue.ReadPacket()
+	require.ErrorContains(t, err, "above its limit of 1 MiB")
+}
