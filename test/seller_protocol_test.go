@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -99,7 +100,12 @@ func TestStreamKeyReadsOnlyItsOwnChannelsStatus(t *testing.T) {
 	status := getStatus("")
 	require.Len(t, status.Events, 20)
 	assert.Equal(t, [2]uint64{6, 25}, [2]uint64{status.Events[0].Sequence, status.Events[19].Sequence})
-	assert.Equal(t, new(0), getStatus("").ViewerCount)
+	waitUntil(t, 15*time.Second, func() error {
+		if count := getStatus("").ViewerCount; count == nil || *count != 0 {
+			return fmt.Errorf("viewer_count is %v, expected 0", count)
+		}
+		return nil
+	})
 	assert.Len(t, getStatus("?after_sequence=23").Events, 2)
 	startedAt := time.Now()
 	assert.Empty(t, getStatus("?after_sequence=25").Events)

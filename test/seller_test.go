@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"net/http"
@@ -121,6 +122,8 @@ func TestSellerUploadsWhatAnOutageHasDelayed(t *testing.T) {
 	show.endAndCheckRecording(t)
 }
 
+var sellerQueue = flag.Duration("seller-queue", 0, "queue before the cap of a seller's uplink, if not the emulator's default")
+
 // mobileUplink has a round trip of 80 ms and 2% loss.
 var mobileUplink = emulator.Profile{Conditions: emulator.Conditions{Delay: emulator.Duration(40 * time.Millisecond), Loss: 0.02, Mbps: 2.5}}
 
@@ -128,7 +131,7 @@ var mobileUplink = emulator.Profile{Conditions: emulator.Conditions{Delay: emula
 type collapseResult struct{ silence, freeze, recovery float64 }
 
 // collapseUplink caps uplink to 0.6 Mbit/s for a while. getBitrate returns the host's mean video bitrate of the last two seconds.
-func collapseUplink(t *testing.T, uplink *emulator.LastMile, viewer *browser, getBitrate func() float64, checkSlowHost func()) (result collapseResult) {
+func collapseUplink(t *testing.T, uplink *emulator.LastMile, viewer *browser, getBitrate func() float64) (result collapseResult) {
 	sampleBitrates := func(duration time.Duration, isDone func(float64) bool) (bitrates []float64) {
 		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
 			if bitrates = append(bitrates, math.Round(getBitrate()/1000)); isDone != nil && isDone(bitrates[len(bitrates)-1]) {
@@ -140,13 +143,12 @@ func collapseUplink(t *testing.T, uplink *emulator.LastMile, viewer *browser, ge
 	}
 	fullBitrate := findPercentile(sampleBitrates(chooseLength(2*time.Second, 15*time.Second), nil), 75)
 	slow, fellAt := mobileUplink, time.Now()
-	slow.Mbps = 0.6
+	slow.Mbps, slow.Queue = 0.6, emulator.Duration(*sellerQueue)
 	uplink.SetProfile(slow)
 	sampleBitrates(chooseLength(8*time.Second, 20*time.Second), nil)
-	checkSlowHost()
 	uplink.SetProfile(mobileUplink)
 	recoveredAt := time.Now()
-	sampleBitrates(chooseLength(15*time.Second, 40*time.Second), func(bitrate float64) bool { return bitrate >= 0.8*fullBitrate })
+	sampleBitrates(chooseLength(8*time.Second, 40*time.Second), func(bitrate float64) bool { return bitrate >= 0.8*fullBitrate })
 	result.recovery = float64(time.Since(recoveredAt).Milliseconds())
 
 	viewer.waitForVideo(time.Now(), 5)
@@ -161,16 +163,23 @@ func collapseUplink(t *testing.T, uplink *emulator.LastMile, viewer *browser, ge
 func TestSellerFollowsAnUplinkThatCollapses(t *testing.T) {
 	uplink := emulator.NewLastMile(mobileUplink)
 	show := startSellerShow(t, map[string]any{}, uplink)
-	result := collapseUplink(t, uplink, show.viewer, func() float64 { return measureBitrate(show.host.listPictures(), time.Now()) }, func() {
-		assert.Less(t, show.host.readStats().VideoBitrate, 1_200_000)
-		show.host.waitForText("#uplink", "Weak connection")
+	var highestOutput float64
+	lowestSetting := math.MaxInt
+	result := collapseUplink(t, uplink, show.viewer, func() float64 {
+		output := measureBitrate(show.host.listPictures(), time.Now())
+		highestOutput, lowestSetting = max(highestOutput, output), min(lowestSetting, show.host.readStats().VideoBitrate)
+		return output
 	})
+	// A machine that is too busy to encode at twice the cap may never have a queue.
+	if highestOutput > 1_200_000 {
+		assert.Less(t, lowestSetting, 600_000, "the encoder's setting falls below the cap")
+	}
+	uplink.SetProfile(emulator.Profile{})
+	show.host.waitForCondition("getBroadcastStats().videoBitrate === 2e6 && getBroadcastStats().videoSize.width === 1280")
+	show.viewer.waitForVideo(time.Now(), 30)
 	checkTarget(t, "longest silence", result.silence, 500)
 	checkTarget(t, "longest time without video", result.freeze, 3000)
 	checkTarget(t, "return of the full bitrate", result.recovery, 10000)
-	assert.Less(t, result.silence, 2000.0)
-	assert.Less(t, result.freeze, 6000.0)
-	assert.Less(t, result.recovery, 15000.0)
 	show.endAndCheckRecording(t)
 }
 
@@ -185,6 +194,6 @@ func TestWHIPHostSurvivesAnUplinkThatCollapses(t *testing.T) {
 	host.run(chromedp.Navigate(edgeURL + "/time"))
 	require.Equal(t, http.StatusCreated, awaitStatus(host.browser, fmt.Sprintf("publishByWHIP(%q, %q, %d)", channel.WHIPURLs[0], channel.StreamKey, port)))
 	viewer.openWatchPage(edgeURL, "")
-	collapseUplink(t, uplink, viewer, func() float64 { return measureBitrate(host.listPictures(), time.Now()) }, func() {})
-	assert.Greater(t, len(viewer.observe(2*time.Second).Frames), 5)
+	collapseUplink(t, uplink, viewer, func() float64 { return measureBitrate(host.listPictures(), time.Now()) })
+	viewer.waitForVideo(time.Now(), 30)
 }

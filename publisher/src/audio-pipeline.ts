@@ -1,27 +1,12 @@
 import type { AacEncoder } from "./aac-encoder.js";
 import type { EncodedFrame } from "./frame-publisher";
 import { BLOCK_SAMPLES, type MediaClock, SAMPLE_RATE } from "./media-clock";
+import { readBlocks } from "./microphone";
 import { AUDIO_TRACK } from "./protocol";
 
 export const AUDIO_BITRATE = 64_000;
 /** The longest gap, in blocks, that is encoded as silence. A longer one stays a gap, which the origin fills. */
-const MAX_FILLED_BLOCK_COUNT = 24;
-
-/** Posts each block of its input, which is silence without a microphone. A worklet has Date but no performance. */
-const WORKLET_SOURCE = `registerProcessor("blocks", class extends AudioWorkletProcessor {
-  samples = new Float32Array(${BLOCK_SAMPLES});
-  length = 0;
-  process([[input]], [[output]]) {
-    if (input) this.samples.set(input, this.length);
-    this.length += output.length;
-    if (this.length === ${BLOCK_SAMPLES}) {
-      this.port.postMessage({ samples: this.samples, postedAt: Date.now() }, [this.samples.buffer]);
-      this.samples = new Float32Array(${BLOCK_SAMPLES});
-      this.length = 0;
-    }
-    return true;
-  }
-})`;
+const MAX_FILLED_BLOCK_COUNT = 48;
 
 /** Takes a frame, and with it the track's configuration if that may have changed. */
 export type FrameHandler = (frame: EncodedFrame, config: Uint8Array | undefined) => void;
@@ -31,14 +16,10 @@ export function loadAacEncoder(): Promise<typeof import("./aac-encoder.js")> {
   return import("./aac-encoder.js");
 }
 
-/** Encodes a microphone as mono AAC. Its frames continue while there is no microphone, and in a hidden page. */
+/** Encodes a microphone as mono AAC. */
 export class AudioPipeline {
-  private readonly context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
-  private worklet: AudioWorkletNode | undefined;
-  private source: MediaStreamAudioSourceNode | undefined;
   private encoder: AacEncoder | undefined;
-  /** The time from the microphone to the worklet that the browser reports, in ms. */
-  private inputLatency = 0;
+  private reading = new AbortController();
   private encodedCount = 0;
   /** The position on the media clock of each block in the encoder, by the count of the blocks before it. */
   private readonly positions = new Map<number, number>();
@@ -48,15 +29,10 @@ export class AudioPipeline {
     private readonly clock: MediaClock,
     private readonly onFrame: FrameHandler,
     private readonly onError: (error: unknown) => void,
-  ) {
-    // A phone call suspends the context.
-    this.context.onstatechange = () => this.resume();
-  }
+  ) {}
 
   async start(): Promise<void> {
-    const workletUrl = URL.createObjectURL(new Blob([WORKLET_SOURCE], { type: "text/javascript" }));
-    const [{ openAacEncoder }] = await Promise.all([loadAacEncoder(), this.context.audioWorklet.addModule(workletUrl)]);
-    URL.revokeObjectURL(workletUrl);
+    const { openAacEncoder } = await loadAacEncoder();
     let config: Uint8Array | undefined;
     this.encoder = await openAacEncoder({
       sampleRate: SAMPLE_RATE,
@@ -68,38 +44,36 @@ export class AudioPipeline {
     });
     // The first block starts the worker, which would delay those behind it. It has no position, like the priming.
     await this.encodeBlock(new Float32Array(BLOCK_SAMPLES), undefined);
-    this.worklet = new AudioWorkletNode(this.context, "blocks", { channelCount: 1, channelCountMode: "explicit" });
-    this.worklet.port.onmessage = ({ data }: MessageEvent<{ samples: Float32Array; postedAt: number }>) =>
-      this.addBlock(data.samples, performance.now() - Math.max(Date.now() - data.postedAt, 0) - this.inputLatency);
-    // Its output is silent. Only a node that reaches the destination is sure to run.
-    this.worklet.connect(this.context.destination);
-    this.source?.connect(this.worklet);
-    this.resume();
   }
 
   setTrack(track: MediaStreamTrack | undefined): void {
-    this.source?.disconnect();
-    this.source = track && this.context.createMediaStreamSource(new MediaStream([track]));
-    this.inputLatency = 1000 * ((track?.getSettings() as { latency?: number } | undefined)?.latency ?? 0);
-    if (this.worklet) this.source?.connect(this.worklet);
+    this.reading.abort();
+    if (!track) return;
+    this.reading = new AbortController();
+    const { signal } = this.reading;
+    const inputLatency = 1000 * ((track.getSettings() as { latency?: number }).latency ?? 0);
+    readBlocks(track, signal, (samples, endTime) => {
+      if (!signal.aborted) this.addBlock(samples, endTime - inputLatency);
+    }).catch((error: unknown) => {
+      if (!signal.aborted) this.onError(error);
+    });
   }
 
   /** Stops the capture and emits the remaining frames. */
   async flush(): Promise<void> {
-    const { encoder } = this;
-    this.encoder = undefined;
-    await encoder?.flush();
+    await this.stopCapture()?.flush();
   }
 
   close(): void {
-    this.encoder?.close().catch(this.onError);
-    this.encoder = undefined;
-    this.context.onstatechange = null;
-    if (this.context.state !== "closed") this.context.close().catch(this.onError);
+    this.stopCapture()?.close().catch(this.onError);
   }
 
-  private resume(): void {
-    if (this.context.state !== "running") this.context.resume().catch(() => {}); // It is tried again at the next change of state.
+  /** Returns the encoder, the first time. */
+  private stopCapture(): AacEncoder | undefined {
+    const { encoder } = this;
+    this.reading.abort();
+    this.encoder = undefined;
+    return encoder;
   }
 
   private addBlock(samples: Float32Array, endTime: number): void {

@@ -52,6 +52,8 @@ export class Broadcast {
   private readonly configuredTracks = new Set<number>();
   /** The frames that wait for the other track's first one, or undefined after that. */
   private firstFrames: EncodedFrame[] | undefined = [];
+  private isStopping = false;
+  private audioTrack: MediaStreamTrack | undefined;
   private videoTrack: MediaStreamTrack | undefined;
 
   /** Goes live. Call it on a click, or while the page captures, or the browser starts no audio. */
@@ -71,7 +73,7 @@ export class Broadcast {
       publisher.close(new PublishError("encoder-failed", `start the audio encoder: ${describeError(error)}`));
       throw await publisher.done;
     }
-    // A refusal may have arrived while the encoder was starting.
+    // A refusal may have closed the pipelines before the audio encoder existed.
     void publisher.done.then(() => broadcast.closePipelines());
     return broadcast;
   }
@@ -89,12 +91,13 @@ export class Broadcast {
     this.done = publisher.done.finally(() => this.closePipelines());
   }
 
-  /** Continues the show with the tracks of stream. Without an audio track, viewers get silence. */
+  /** Continues the show with the tracks of stream. Without one of them, viewers get silence or the slate. */
   setStream(stream: MediaStream): void {
-    const [videoTrack] = stream.getVideoTracks();
+    if (this.isStopping) return;
+    const [[audioTrack], [videoTrack]] = [stream.getAudioTracks(), stream.getVideoTracks()];
+    if (audioTrack !== this.audioTrack) this.audio.setTrack(audioTrack);
     if (videoTrack !== this.videoTrack) this.video.setTrack(videoTrack);
-    this.videoTrack = videoTrack;
-    this.audio.setTrack(stream.getAudioTracks()[0]);
+    [this.audioTrack, this.videoTrack] = [audioTrack, videoTrack];
   }
 
   getStats(): BroadcastStats {
@@ -115,6 +118,7 @@ export class Broadcast {
 
   /** Stops the capture, and waits until every frame is acknowledged. Without endShow, viewers hold for the reconnect window. */
   async finish(endShow = true): Promise<void> {
+    this.isStopping = true;
     // After a failure of an encoder, the frames that it has emitted are still saved.
     await Promise.allSettled([this.audio.flush(), this.video.flush()]);
     this.releaseFirstFrames();
@@ -127,6 +131,7 @@ export class Broadcast {
   }
 
   private closePipelines(): void {
+    this.isStopping = true;
     this.audio.close();
     this.video.close();
   }
@@ -149,7 +154,9 @@ export class Broadcast {
       return;
     }
     this.firstFrames.push(frame);
-    const isComplete = this.configuredTracks.has(AUDIO_TRACK) && (this.configuredTracks.has(VIDEO_TRACK) || !this.videoTrack);
+    const isComplete =
+      (this.configuredTracks.has(AUDIO_TRACK) || !this.audioTrack) &&
+      (this.configuredTracks.has(VIDEO_TRACK) || !this.videoTrack);
     if (isComplete || frame.captureTime - (this.firstFrames[0] ?? frame).captureTime > MAX_START_WAIT) this.releaseFirstFrames();
   }
 

@@ -1,23 +1,14 @@
 // Reads the pictures of a video track.
 import type { Size } from "./encoder-control";
-
-/** Chromium has this class in a page. It also delivers while the page is hidden. */
-declare const MediaStreamTrackProcessor:
-  | (new (init: {
-      track: MediaStreamTrack;
-    }) => { readable: ReadableStream<VideoFrame> })
-  | undefined;
+import { canProcessTracks, processTrack } from "./track-processor";
 
 /** Calls onPicture, which must close its argument, for each picture of track until signal aborts or the track ends. */
-export async function readPictures(
+export function readPictures(
   track: MediaStreamTrack,
   signal: AbortSignal,
   onPicture: (picture: VideoFrame) => void,
 ): Promise<void> {
-  if (typeof MediaStreamTrackProcessor === "undefined") return readFromElement(track, signal, onPicture);
-  const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
-  signal.addEventListener("abort", () => void reader.cancel());
-  for (let result = await reader.read(); !result.done; result = await reader.read()) onPicture(result.value);
+  return canProcessTracks() ? processTrack(track, 2, signal, onPicture) : readFromElement(track, signal, onPicture);
 }
 
 async function readFromElement(

@@ -6,7 +6,7 @@ const MAX_LONG_SIDE = 1280;
 const MAX_SHORT_SIDE = 720;
 const MIN_VIDEO_BITRATE = 80_000;
 /** The bitrate rises by at most this factor a second, since a new origin knows nothing about the uplink. */
-const MAX_GROWTH = 2;
+const MAX_GROWTH = 1.5;
 /** A rise reconfigures the encoder at most this often. */
 const MIN_RISE_INTERVAL = 250;
 /**
@@ -16,7 +16,9 @@ const MIN_RISE_INTERVAL = 250;
 const HALVING_BITRATE = 0.8;
 const RESTORING_BITRATE = 1.2;
 /** While video has waited this long for the uplink, pictures are skipped before the encoder, which costs no keyframe. */
-const MAX_VIDEO_WAIT = 200;
+const MAX_VIDEO_WAIT = 150;
+/** Each such period of that wait halves the bitrate, because the origin's target arrives only after the queue. */
+const HALVING_INTERVAL = 400;
 /** Pictures are also skipped while the output is this far ahead of the origin's target. */
 const MAX_EXCESS_DURATION = 500;
 const KEYFRAME_INTERVAL = 1000;
@@ -52,6 +54,7 @@ export class EncoderControl {
   bitrate: number;
   private changedAt = -Infinity;
   private keyframeAt = -Infinity;
+  private waitingSince = Infinity;
   private isHalved = false;
   /** The earliest time of the next picture at FRAME_RATE. */
   private dueAt = -Infinity;
@@ -71,9 +74,16 @@ export class EncoderControl {
   planPicture(time: number, cameraSize: Size, uplink: UplinkState): PicturePlan | undefined {
     const allowedBitrate = Math.max(uplink.targetBitrate, MIN_VIDEO_BITRATE);
     const target = Math.min(allowedBitrate, this.maxBitrate);
+    if (uplink.videoWait > MAX_VIDEO_WAIT) this.changedAt = time;
     if (target < this.bitrate || (target > this.bitrate && time - this.changedAt >= MIN_RISE_INTERVAL)) {
       this.bitrate = Math.round(Math.min(target, this.bitrate * MAX_GROWTH ** (Math.min(time - this.changedAt, 1000) / 1000)));
       this.changedAt = time;
+    }
+    if (uplink.videoWait <= MAX_VIDEO_WAIT) {
+      this.waitingSince = time;
+    } else if (time - this.waitingSince >= HALVING_INTERVAL) {
+      this.bitrate = Math.max(Math.round(this.bitrate / 2), MIN_VIDEO_BITRATE);
+      this.waitingSince = time;
     }
     this.excessBits = Math.max(this.excessBits - (allowedBitrate * Math.max(time - this.plannedAt, 1)) / 1000, 0);
     this.plannedAt = time;

@@ -141,10 +141,10 @@ export class FramePublisher {
     this.advance();
   }
 
-  /** Returns for how many ms live video has waited for the uplink while the origin answered. An encoder should then skip pictures. */
+  /** Returns for how many ms live video has waited for the uplink, or 0 in an outage. An encoder should then skip pictures. */
   measureVideoWait(): number {
-    const state = this.router.active?.state;
-    return state?.sender ? Math.max(state.heardAt - state.sender.findOldestUnsentVideo(), 0) : 0;
+    const now = this.getTime();
+    return this.router.isOriginMissing(now) ? 0 : (this.router.active?.measureVideoWait(now) ?? 0);
   }
 
   /** Reports whether viewers get no video until the encoder makes a keyframe. */

@@ -32,6 +32,8 @@ const MIN_RECONNECT_DELAY = 100;
 const MAX_URGENT_RECONNECT_DELAY = 500;
 const MAX_RECONNECT_DELAY = 5000;
 const MAX_VIDEO_BATCH_SIZE = 8 << 10;
+/** A ping follows video this often, so that the encoder learns of a queue before the window does. */
+const PROBE_INTERVAL = 80;
 
 /** What a link knows about its node. It is reset at each reconnect. */
 export class LinkState {
@@ -57,6 +59,9 @@ export class LinkState {
   awaitingSince: number | undefined;
   /** Since when the video lane has owed an answer that no queue explains. */
   videoAwaitingSince: number | undefined;
+  /** The unanswered pings that follow video, with the byte counts that they carry. */
+  probes: { byteCount: number; sentAt: number }[] = [];
+  probedAt = -Infinity;
 }
 
 export interface LinkOwner {
@@ -153,6 +158,18 @@ export class Link {
     return now - state.videoAwaitingSince > PONG_TIMEOUT;
   }
 
+  /** Takes a pong of the video lane, which confirms byteCount bytes. */
+  confirmDelivery(byteCount: number, now: number, isOrigin: boolean): void {
+    const { state } = this;
+    state.probes = state.probes.filter((probe) => probe.byteCount > byteCount);
+    if (state.window.confirmDelivery(byteCount, now, state.minRoundTrip)) this.sendPing(now, isOrigin);
+  }
+
+  /** Returns how long video has waited, here or in the network. */
+  measureVideoWait(now: number): number {
+    return Math.max(now - Math.min(this.state.sender?.findOldestUnsentVideo() ?? Infinity, this.findProbeDeadline()), 0);
+  }
+
   /** Sends the origin all that its sender and its window allow. */
   sendMedia(now: number, finish: Finish | undefined): void {
     const { state, writer } = this;
@@ -175,10 +192,20 @@ export class Link {
     }
     do {
       sender.writeVideoLane(writer, now, Math.min(MAX_VIDEO_BATCH_SIZE, Math.floor(window.size / 4), window.countAvailable(now)));
-      if (window.addSent(writer.length)) writer.write({ type: "ping", value: window.sent });
+      if (window.addSent(writer.length) || (writer.length > 0 && now - state.probedAt >= PROBE_INTERVAL)) {
+        writer.write({ type: "ping", value: window.sent });
+        state.probes.push({ byteCount: window.sent, sentAt: now });
+        state.probedAt = now;
+      }
     } while (this.flush(VIDEO_LANE) > 0);
     const byteCount = sender.planCreditRequest();
     if (byteCount > 0) this.send(CONTROL_LANE, { type: "creditRequest", byteCount });
+  }
+
+  /** Returns when the oldest video in flight is overdue, even after one lost packet. */
+  private findProbeDeadline(): number {
+    const { probes, minRoundTrip, window } = this.state;
+    return (probes[0]?.sentAt ?? Infinity) + minRoundTrip + findRetransmissionTime(minRoundTrip + window.jitter);
   }
 
   /** Sends what the writer has, and returns its size. */

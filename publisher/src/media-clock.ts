@@ -53,16 +53,16 @@ export class MediaClock {
   }
 }
 
-/** How long the least delay of a camera is remembered. */
-const CAMERA_WINDOW = 2000;
+/** How long the least delay of a device is remembered. */
+const DEVICE_WINDOW = 2000;
 
-/** Maps one camera's timestamps, whose origin is arbitrary, to local time by its least recent delay. */
-export class CameraClock {
+/** Maps one device's timestamps, whose origin is arbitrary, to local time by its least recent delay. */
+export class DeviceClock {
   private samples: { arrivedAt: number; offset: number }[] = [];
 
   toLocalTime(timestamp: number, arrivedAt: number): number {
     const offset = arrivedAt - timestamp;
-    this.samples = this.samples.filter((sample) => sample.offset < offset && arrivedAt - sample.arrivedAt < CAMERA_WINDOW);
+    this.samples = this.samples.filter((sample) => sample.offset < offset && arrivedAt - sample.arrivedAt < DEVICE_WINDOW);
     this.samples.push({ arrivedAt, offset });
     return timestamp + (this.samples[0]?.offset ?? offset);
   }

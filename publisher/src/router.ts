@@ -134,7 +134,7 @@ export class Router implements LinkOwner {
         break;
       case "pong":
         if (lane === CONTROL_LANE) this.handlePong(link, message.value / 1000, message.clusterTime, now);
-        else if (state.window.confirmDelivery(message.value, now, state.minRoundTrip)) link.sendPing(now, link === this.active);
+        else link.confirmDelivery(message.value, now, link === this.active);
         break;
       case "acknowledgement": {
         const { type: _, ...acknowledgement } = message;

@@ -2,7 +2,7 @@ import type { FrameHandler } from "./audio-pipeline";
 import { isTurned, readPictures, redrawPicture } from "./camera";
 import { EncoderControl, FRAME_RATE, type Size, type UplinkState } from "./encoder-control";
 import { describeError } from "./errors";
-import { CameraClock, type MediaClock } from "./media-clock";
+import { DeviceClock, type MediaClock } from "./media-clock";
 import { VIDEO_TRACK } from "./protocol";
 
 /** Beyond this many pictures in the encoder, the device is too slow and pictures are skipped. */
@@ -49,7 +49,7 @@ export class VideoPipeline {
     this.reading.abort();
     [this.reading, this.redrawsPictures, this.error] = [new AbortController(), false, ""];
     if (!track) return;
-    const [cameraClock, { signal }] = [new CameraClock(), this.reading];
+    const [cameraClock, { signal }] = [new DeviceClock(), this.reading];
     readPictures(track, signal, (picture) => {
       try {
         if (!signal.aborted) this.encodePicture(picture, cameraClock.toLocalTime(picture.timestamp / 1000, performance.now()));

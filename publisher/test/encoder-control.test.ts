@@ -65,6 +65,16 @@ test("an encoder that exceeds the target loses pictures, but not on a free uplin
   assert.equal(new Camera().run(20, {}, { outputFactor: 2 }).length, 600);
 });
 
+test("a long wait lowers the bitrate without a target, and a short one does not", () => {
+  const camera = new Camera();
+  camera.run(1, {});
+  camera.run(0.3, { videoWait: 300 });
+  assert.equal(camera.run(1, {})[0]?.bitrate, 2e6);
+  camera.run(1, { videoWait: 300 });
+  const plans = camera.run(4, {});
+  assert.deepEqual([plans[0]?.bitrate, plans.at(-1)?.bitrate], [5e5, 2e6]);
+});
+
 test("pictures are skipped while video waits, and a requested keyframe comes within 300 ms", () => {
   const camera = new Camera();
   assert.equal(camera.run(1, { videoWait: 300 }).length, 0);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { BLOCK_DURATION, CameraClock, MediaClock } from "../src/media-clock";
+import { BLOCK_DURATION, DeviceClock, MediaClock } from "../src/media-clock";
 
 /** Returns the largest distance of a block's time from its true one after the first second, and the positions. */
 function runDevice(getEndTime: (index: number) => number, blockCount: number): { maxError: number; positions: number[] } {
@@ -35,7 +35,7 @@ for (const step of [-110, -50, 40, 130, 900, 60_000]) {
 }
 
 test("a picture that is read late keeps its capture time", () => {
-  const clock = new CameraClock();
+  const clock = new DeviceClock();
   const times = [0, 0, 80, 47, 14, 0].map((delay, index) => clock.toLocalTime(9e6 + 33 * index, 1000 + 33 * index + delay));
   assert.deepEqual(times, [1000, 1033, 1066, 1099, 1132, 1165]);
 });

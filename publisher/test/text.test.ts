@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { describeEventData, describeUplink, describeViewers } from "../page/text";
+import type { BroadcastStats } from "../src/publisher";
+
+const HEALTHY: BroadcastStats = {
+  originUrl: "ws://a",
+  connectionError: "",
+  roundTripMs: 40.4,
+  targetBitrate: 1e7,
+  backlogBytes: 60_000,
+  saveDelayMs: 250,
+  writtenFrames: 100,
+  savedFrames: 90,
+  discardedFrames: 0,
+  videoBitrate: 2e6,
+  maxVideoBitrate: 2e6,
+  videoSize: undefined,
+  videoError: "",
+};
+
+test("the uplink is weak at a low bitrate or with late saves, and offline without an origin", () => {
+  assert.deepEqual(describeUplink(HEALTHY), { health: "good", title: "Good connection", detail: "2.0 Mbit/s · 40 ms" });
+  assert.equal(describeUplink({ ...HEALTHY, videoBitrate: 5e5 }).health, "weak");
+  assert.equal(describeUplink({ ...HEALTHY, saveDelayMs: 3000 }).health, "weak");
+  assert.deepEqual(describeUplink({ ...HEALTHY, originUrl: undefined, backlogBytes: 2.5e6, discardedFrames: 7 }), {
+    health: "offline",
+    title: "No connection",
+    detail: "2.5 MB to upload · 7 frames not recorded",
+  });
+});
+
+test("an unknown or partial viewer count is marked", () => {
+  const status = { state: "live", viewer_count: 1200, has_all_viewers: true, socket_urls: [] };
+  const statuses = [status, { ...status, has_all_viewers: false }, { ...status, viewer_count: null }, undefined];
+  assert.deepEqual(statuses.map(describeViewers), ["1,200 viewers", "1,200+ viewers", "Viewers unknown", "Viewers unknown"]);
+});
+
+test("any JSON is one line", () => {
+  const values = [undefined, null, 0, "text", [1], { amount: 40, by: { id: 1 } }];
+  assert.deepEqual(values.map(describeEventData), ["", "", "0", "text", "[1]", 'amount: 40, by: {"id":1}']);
+});
