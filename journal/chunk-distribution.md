@@ -60,12 +60,18 @@ Rebuilding, with its allocation, is the largest share. A relay could skip it unt
 A feed's form is its cut and its chunk length. The solver had twenty candidates for each cap, and keeps five: chunks are packaged at the edge, so cuts 3 and 4 save
 nothing with them, and cut 1 never beat cut 2. The model of a transit time for each cut went with the prefixes.
 
-In the planner's simulation, with 100 channels, every third with a budget that only single frames meet, and 0.85 of the 1.2 cores that streaming all needs:
+In the planner's simulation, with 100 channels, every third with a budget that only single frames meet, and a limit that leaves 0.76 of the 1.2 cores that streaming all needs:
 
 | Strategy | Viewers over budget, of about 1,560 |
 |---|--:|
 | Solver | 0 |
-| Stream the most popular channels until the edge is full | 274 |
+| Stream the most popular channels until the edge is full | 281 |
 
 At first the fixed strategy also scored 0. Its penalty for a wrong form, 1 s, was below that for lateness, so it behaved as the solver does. It is now 8 s.
-No real cluster with enforced CPU has been compared, and the simulation's costs are close to the model's by construction.
+The simulation's costs are close to the model's by construction.
+
+The controller first planned for 90% of a site's CPU. An edge node groups the frames of all channels from about 80%, so the controller would never have acted. It now plans for 66%,
+where a node stops grouping. That gives up a fifth of the capacity for streaming. Reporting the load that a node would have without grouping could regain it.
+
+`scarce-cpu.yaml` has been run only on two cores of a machine with heavy steal time. With 550 viewers the run was invalid. With 220 it was valid, without a violation, and the controller
+moved feeds for `cpu`, but the bidders' p99 was 830 ms against the threshold of 500, with the generator's timers 67 ms late at p99. It therefore shows no gain yet, and no fixed strategy was run.

@@ -46,7 +46,7 @@ func (s *simulation) countLateViewers() (count int) {
 
 func TestEveryFeedIsStreamedWhileEdgeCPUIsAmple(t *testing.T) {
 	t.Parallel()
-	s := newStreamingSimulation(t, 2, "")
+	s := newStreamingSimulation(t, 2.2, "")
 	s.run(60)
 	require.Empty(t, s.moves)
 	feed := s.planner.DescribeChannel("ch0").Sites[0]
@@ -57,11 +57,11 @@ func TestEveryFeedIsStreamedWhileEdgeCPUIsAmple(t *testing.T) {
 
 func TestScarceCPUDelaysTheChannelsWhoseBudgetsAllowIt(t *testing.T) {
 	t.Parallel()
-	const cores = 0.85
+	const cores = 1.15
 	solved, popular := newStreamingSimulation(t, cores, ""), newStreamingSimulation(t, cores, StrategyPopularFirst)
 	for _, s := range []*simulation{solved, popular} {
 		s.run(200)
-		require.LessOrEqual(t, s.buildEdgeReport(s.sites[0]).CPUTime.Seconds(), cores*(usableShare+2*capacityBand))
+		require.LessOrEqual(t, s.buildEdgeReport(s.sites[0]).CPUTime.Seconds(), cores*(usableEdgeCPUShare+2*capacityBand))
 		require.Zero(t, s.reversals)
 	}
 	require.Zero(t, solved.countLateViewers())
@@ -75,8 +75,8 @@ func TestScarceCPUDelaysTheChannelsWhoseBudgetsAllowIt(t *testing.T) {
 
 func TestFeedsAreStreamedAgainWhenCPUReturns(t *testing.T) {
 	t.Parallel()
-	s := newStreamingSimulation(t, 2, "")
-	s.edgeCPUTime = 1100 * time.Millisecond
+	s := newStreamingSimulation(t, 2.2, "")
+	s.edgeCPUTime = 700 * time.Millisecond
 	s.run(150)
 	require.Positive(t, s.planner.DescribeRegion().Sites[0].DelayedFeeds)
 	s.edgeCPUTime = 0

@@ -10,6 +10,9 @@ import (
 const (
 	// usableShare of each limit is planned. The rest is for moves and bursts.
 	usableShare = 0.9
+	// usableEdgeCPUShare replaces it for a site's CPU. An edge node that is over 80% busy delays the chunks of all
+	// channels alike, until it is under 66% again. The controller has to act first, since it knows their budgets.
+	usableEdgeCPUShare = 0.66
 	// floorSlack keeps a limit above the least use that it must allow.
 	floorSlack = 1.01
 )
@@ -80,7 +83,12 @@ func (s *Site) hasBitrateLimit() bool {
 }
 
 // getUsable returns the part of the limit that feeds may use.
-func (r Resource) getUsable() float64 { return r.Limit*usableShare - r.Base }
+func (r Resource) getUsable() float64 {
+	if r.isEdgeCPU {
+		return r.Limit*usableEdgeCPUShare - r.Base
+	}
+	return r.Limit*usableShare - r.Base
+}
 
 // computePlannedLimit returns what feeds may use, which is at least floor. Their
 // current use may drift by band of the limit and into half of the reserve before they move.

@@ -75,6 +75,7 @@ func (s *siteState) updateLink(now time.Time, weight float64, damped bool) {
 	}
 	s.RoundTrip, s.Congested = s.roundTrip.value, s.sample.congested || now.Before(s.congestedUntil)
 	s.Viewers, s.Egress = s.sample.viewers, s.sample.egress
+	s.Resources[dimensionCPU].isEdgeCPU = true
 	for dimension := range s.Resources {
 		s.used[dimension].update(s.sample.used[dimension], weight)
 		s.Resources[dimension].Limit, s.Resources[dimension].Used = s.sample.limits[dimension], s.used[dimension].value

@@ -165,7 +165,7 @@ func describeSite(description topology.Site, viewers float64, workload Workload)
 	nodes, hlsShare := float64(description.Nodes), workload.HLSShare
 	site := Site{Name: description.Name, BackhaulFactor: 1, SwitchRate: defaultSwitchRate, RoundTrip: description.RoundTripMilliseconds}
 	site.Resources = [...]Resource{
-		{Limit: description.CPUCores * nodes, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU + workload.computeMeanBitrate()*viewerBitCPU)},
+		{Limit: description.CPUCores * nodes, isEdgeCPU: true, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU + workload.computeMeanBitrate()*viewerBitCPU)},
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
 		{Limit: description.BackhaulMbps * 1e6},
 	}

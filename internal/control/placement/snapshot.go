@@ -45,6 +45,8 @@ type Resource struct {
 	// Reserve is what renditions above the lowest leave unused, for bursts and for
 	// the feeds that are expected to start.
 	Reserve float64 `json:"reserve,omitempty"`
+	// isEdgeCPU selects usableEdgeCPUShare.
+	isEdgeCPU bool
 }
 
 // The dimensions of a solver.Vector. The first three belong to an edge site.

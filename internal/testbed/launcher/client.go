@@ -47,6 +47,8 @@ type ChannelRequest struct {
 	ID        string `json:"id"`
 	StreamKey string `json:"stream_key,omitempty"`
 	Region    string `json:"region,omitempty"`
+	// BudgetMilliseconds is 0 for the default.
+	BudgetMilliseconds int64 `json:"budget_ms,omitempty"`
 	// Release is "saved" or "immediate".
 	Release string `json:"release,omitempty"`
 }

@@ -180,6 +180,7 @@ func CreateChannels(ctx context.Context, s *scenario.Scenario, cluster *launcher
 		group.Go(func() error {
 			_, err := cluster.CreateChannel(ctx, launcher.ChannelRequest{
 				ID: channel.ID, StreamKey: deriveStreamKey(cluster, channel.ID), Region: channel.Region, Release: string(cmp.Or(channel.Group.Release, s.Release)),
+				BudgetMilliseconds: channel.Group.Budget.Milliseconds(),
 			})
 			if status := new(*launcher.StatusError); errors.As(err, status) && (*status).Status == http.StatusConflict {
 				return nil

@@ -83,6 +83,8 @@ type ChannelGroup struct {
 	// BitrateVariation is the largest relative deviation from the nominal bitrate.
 	BitrateVariation float64 `json:"bitrate_variation"`
 	Network          Network `json:"network"`
+	// Budget is the channels' delay budget, or 0 for the default.
+	Budget time.Duration `json:"budget,omitempty"`
 	// Release replaces Scenario.Release.
 	Release cluster.Release `json:"release,omitempty"`
 	// SendInterval batches each host's frames, which saves CPU and adds up to that much delay.

@@ -167,6 +167,9 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 	requireRange(v, "frame_rate", group.FrameRate, 5, 120)
 	requireRange(v, "keyframe_interval", group.KeyframeInterval, 200*time.Millisecond, 10*time.Second)
 	validateRelease(v, group.Release)
+	if group.Budget != 0 {
+		requireRange(v, "budget", group.Budget, 300*time.Millisecond, 5*time.Second)
+	}
 	requireRange(v, "keyframe_size", group.KeyframeSize, 1, 30)
 	requireRange(v, "bitrate_variation", group.BitrateVariation, 0, 0.9)
 	requireRange(v, "send_interval", group.SendInterval, 0, 200*time.Millisecond)

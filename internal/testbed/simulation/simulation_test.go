@@ -15,6 +15,10 @@ import (
 func loadSmallScenario(t *testing.T, seed uint64) *scenario.Scenario {
 	s, err := scenario.Load("../../../scenarios/simulated.yaml", func(s *scenario.Scenario) {
 		s.Seed, s.Scale.Channels, s.Scale.Sites, s.Scale.Viewers = seed, 0.02, 0.15, 1
+		// The time of a run grows with its chunks. Their headers matter most under the tightest cap, in the first episode.
+		if seed != 0 {
+			s.Channels[0].FrameRate = 15
+		}
 	})
 	require.NoError(t, err)
 	DrawFaults(s)
