@@ -17,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
 // ownAudioOutput is the URL fragment with which testdata/recorder.js does not listen to a page's audio.
@@ -63,12 +64,13 @@ const countAppendsScript = `globalThis.appendCount = 0;
 
 func TestPlayerStreamsFramesNearlyAsEarlyAsTheGoViewer(t *testing.T) {
 	for _, release := range chooseLength([]string{"immediate"}, []string{"immediate", "saved"}) {
-		for _, frameRate := range []float64{15, 30, 60} {
-			t.Run(fmt.Sprintf("%s at %.0f fps", release, frameRate), func(t *testing.T) {
+		for _, source := range []synthetic.Options{{FrameRate: 15, AudioBitrate: 64_000}, {FrameRate: 30, AudioBitrate: 64_000}, {FrameRate: 60, AudioBitrate: 64_000}, {FrameRate: 30}} {
+			t.Run(fmt.Sprintf("%s at %.0f fps with %d kbps of audio", release, source.FrameRate, source.AudioBitrate/1000), func(t *testing.T) {
 				running, channel := startSingleSite(t)
 				setRelease(t, running, release)
 				startHost(t, running, channel, func(options *host.Options) {
-					options.Source.FrameRate, options.Source.VideoBitrates = frameRate, chooseLength([]int{500_000}, options.Source.VideoBitrates)
+					source.VideoBitrates = chooseLength([]int{500_000}, options.Source.VideoBitrates)
+					options.Source = source
 				})
 				edgeURL, tab := setLastMile(t, running, "west-1", healthyLastMile), startBrowser(t)
 				waitForShow(t, running, "west-1")
@@ -150,5 +152,15 @@ func TestPlayerStartsAPreloadedChannelSooner(t *testing.T) {
 	for isPreloaded, times := range motionTimes {
 		t.Logf("preloaded %t: the picture moves after %.0f ms at p50 and %.0f ms at p95", isPreloaded, findPercentile(times, 50), findPercentile(times, 95))
 	}
+	evaluate[bool](tab, `player.preload("first"), setTimeout(() => player.load("first"), 2000), true`)
+	time.Sleep(2500 * time.Millisecond)
+	stepUpStart := time.Now()
+	waitUntil(t, 30*time.Second, func() error {
+		if rung := evaluate[string](tab, "player.status.rung"); rung != "v0" {
+			return fmt.Errorf("the rung after a preload is %s, expected v0", rung)
+		}
+		return nil
+	})
+	t.Logf("the top rendition plays %.1f s after load", 0.5+time.Since(stepUpStart).Seconds())
 	checkTarget(t, "p95 time to a moving picture after a preload", findPercentile(motionTimes[true], 95), 250)
 }

@@ -26,7 +26,7 @@ export interface PlayerOptions {
   edgeUrls: string[];
   /** The default, "auto", is push with LL-HLS as the fallback. */
   protocol?: Protocol | "auto";
-  /** The lowest playout target in ms from capture. The default is 720, or half of the channel's budget if that is less. */
+  /** The lowest playout target in ms from capture. By default the target only follows the path. */
   minDelay?: number;
   /** Excludes the renditions above this many bit/s, audio included. The lowest is never excluded. */
   maxBitrate?: number;
@@ -162,9 +162,10 @@ export class Player {
   /**
    * Receives the lowest rendition of channel for 30 s, so that load starts it without a round trip. Calling it again renews
    * that time. At most two channels are preloaded, and only while the link has room for them. Failures are left to load.
+   * The last loaded channel is not preloaded, since load continues its events.
    */
   preload(channel: string, token?: string): void {
-    if (isSupported() && (channel !== this.#source?.channel || this.#source.signal.aborted)) this.#preloads.add(channel, token);
+    if (isSupported() && channel !== this.#source?.channel) this.#preloads.add(channel, token);
   }
 
   /** Stops playing and preloading, and releases the connections and the element. */

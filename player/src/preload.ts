@@ -56,7 +56,9 @@ export class Preload {
       this.update(performance.now());
     };
     signal.addEventListener("abort", () => this.#viewing?.viewer.close());
-    this.#joined = fetchSession(this.source, ...host.findJoin(channel)).then(startViewing, () => {});
+    this.#joined = fetchSession(this.source, ...host.findJoin(channel))
+      .then(startViewing, () => {})
+      .then(() => void (this.#viewing || this.#isTaken || this.controller.abort()));
   }
 
   update(now: number): void {

@@ -64,7 +64,7 @@ const PART_BUFFER = PART_DURATION + 30;
 /** From this round trip on, audio has its own connection: leaving a shared one after a collapse of the link takes nearly 2 s. */
 const DISTANT_ROUND_TRIP = 150;
 /** Beyond a round trip, how long a join waits for the edge to select a higher rendition. */
-const SWITCH_MARGIN = 60;
+const SWITCH_MARGIN = 125;
 const SPARE_HEADROOM = 1.5;
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
@@ -74,7 +74,7 @@ const FALLBACK_TIMEOUT = 2500;
 /** How far back an edge has the entries, and so the events, that a previous viewing did not receive. */
 const MAX_RESUME_PARTS = 25;
 
-/** "push" uses one response for audio and one for video, and "push-single" one for both. */
+/** While the player selects the rendition, "push" uses one response for audio and one for video, and "push-single" one for both. */
 export type Protocol = "push" | "push-single" | "hls";
 
 export interface ViewerOptions {
@@ -214,7 +214,7 @@ export class Viewer implements RouterHost {
   update(now: number): void {
     const { playout } = this.#options;
     if (!this.#isClosed) {
-      this.#checkAudioLag(now);
+      this.#checkAdaptation(now);
       if (this.#canFallBack && this.#isPushBlocked(now)) {
         [this.protocol, this.ladder.edgeAdapts] = ["hls", false];
         this.router.closeStreams(() => true);
@@ -233,11 +233,16 @@ export class Viewer implements RouterHost {
     this.isPreloading = false;
   }
 
-  /** A proxy that buffers hides a slow link from the edge, and delivers in bursts that the ladder cannot measure. */
-  #checkAudioLag(now: number): void {
+  /** Takes the ladder back from an edge that does not adapt. */
+  #checkAdaptation(now: number): void {
     this.ladder.audioLag = this.#audioLag.measure(now);
     const stream = this.router.streams.find(({ role, maxVideo }) => role === "active" && maxVideo > 0);
-    if (stream?.isLive && stream.video > 0 && this.#audioLag.isQueued)
+    if (!stream) return;
+    // An edge of an earlier release ignores adapt.
+    if (!stream.hasSwitch && (stream.nextVideo > 0 || (stream.nextAudio > 0 && now - stream.roleTime > ANSWER_TIMEOUT)))
+      this.ladder.edgeAdapts = false;
+    // A proxy that buffers hides a slow link from the edge, and delivers in bursts that the ladder cannot measure.
+    if (stream.isLive && stream.video > 0 && this.#audioLag.isQueued)
       this.#observeBacklog(now, stream, MAX_VIDEO_LAG, NO_TRANSFER);
   }
 
@@ -538,8 +543,6 @@ export class Viewer implements RouterHost {
     stream.isLive ||= stream.nextVideo > 0 && hasWaited && span.index + MAX_LIVE_PARTS > this.nextAudio;
     stream.nextVideo = Math.max(stream.nextVideo, span.chunk ? span.index : span.index + 1);
     this.router.observeVideo();
-    // An edge of an earlier release ignores adapt.
-    if (stream.maxVideo && !stream.hasSwitch && stream.role === "active") this.ladder.edgeAdapts = false;
     const [isSelected, hasHole] = [span.track === this.#selectedVideo, cursor.hasHoleBefore(span)];
     // After a hole, the first keyframe of any rendition is used.
     const startsInterim = stream.isInterim === true && cursor.track === 0;

@@ -116,6 +116,28 @@ test("the player selects the rendition after a move to an edge that does not ada
   assertCompleteFrames(MAX_CHUNK_AGE);
 });
 
+test("video returns after a move, on audio-only, to an edge that does not adapt", async (context) => {
+  const adapting = Object.assign(new MockPush(), { selectedTrack: TRACK_VIDEO_0 });
+  const { player, push, advanceTime } = await startPlayer(context, "auto", adapting);
+  push.selectedTrack = TRACK_AUDIO;
+  await advanceTime(1000);
+  push.selectedTrack = 0;
+  push.moves.set("west-1", "http://west-2");
+  await advanceTime(10_000);
+  assert.match(player.status.rung, /^v/);
+});
+
+test("a preload is attempted again after a failure", async (context) => {
+  const { player, edges, advanceTime } = await startPlayer(context, "auto");
+  edges.rejections.set("west-1", 503);
+  player.preload("a");
+  await advanceTime(100);
+  edges.rejections.clear();
+  player.preload("a");
+  await advanceTime(100);
+  assert.equal(countRequests(edges, "a/push"), 1);
+});
+
 function countRequests(edges: MockEdges, path: string): number {
   return edges.requests.filter(({ pathname }) => pathname === `/live/${path}`).length;
 }

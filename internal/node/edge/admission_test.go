@@ -55,7 +55,9 @@ func TestSession(t *testing.T) {
 	f := newThreeSiteFixture(t, [3]int{})
 	last := f.putParts(8)
 	var session push.Session
-	require.NoError(t, json.Unmarshal([]byte(f.get("session").body), &session))
+	response := f.get("session")
+	require.NoError(t, json.Unmarshal([]byte(response.body), &session))
+	assert.Equal(t, "*", response.header.Get("Timing-Allow-Origin"))
 	assert.Equal(t, &push.Position{
 		Index: last.Index, Segment: hls.ToSequenceNumber(last.Segment), PartInSegment: 2, CaptureTimeMicroseconds: last.CaptureTime.UnixMicro(),
 		KeyframeIndex: last.Index - 2, KeyframeInterval: 5,

@@ -12,7 +12,9 @@ import (
 // Response header fields. A stock player on a slow link gets 20 responses a
 // second, so there are few.
 var (
-	fieldAllowOrigin   = httpserver.NewConstantField("Access-Control-Allow-Origin", "*")
+	fieldAllowOrigin = httpserver.NewConstantField("Access-Control-Allow-Origin", "*")
+	// fieldAllowTiming lets a page of another origin measure a round trip without the handshake.
+	fieldAllowTiming   = httpserver.NewConstantField("Timing-Allow-Origin", "*")
 	fieldExposeHeaders = httpserver.NewConstantField("Access-Control-Expose-Headers", "*")
 	preflightFields    = []*httpserver.Field{
 		httpserver.NewField("Access-Control-Allow-Methods", "GET, HEAD, OPTIONS"),

@@ -61,6 +61,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		e.describeMedia(&session, current, now)
 	}
 	e.sendJSON(output, session)
+	output.AddFields(fieldAllowTiming)
 }
 
 func (e *exchange) describeMedia(session *push.Session, current *view, now time.Time) {
