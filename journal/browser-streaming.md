@@ -58,12 +58,11 @@ A preload is an ordinary viewer whose playout has no element yet, so it needed n
 | Version | Picture moves, p50 / p95, without | With a preload |
 |---|--:|--:|
 | Whole parts, the player's ladder | 880 / 1,315 ms | 110 / 138 ms |
-| Chunks, the edge's ladder | PRELOAD_WITHOUT | PRELOAD_WITH |
 
 A second, playing element would also save the decoder's start, but doubles the decoding on a phone, and the page would have to swap elements. It was not built.
 
 ## Beside WebRTC
 
-WEBRTC_TEXT
+[docs/players.md](../docs/players.md#measured-figures) has the figures.
 
 **A wrong first result.** With the synthetic host, WebRTC showed 296 of 900 frames at 1% loss and 97 at 3%, although every packet was retransmitted. With x264's stream it showed 278 of 300 at 1%. The synthetic frames end in filler NAL units, which is the probable cause. The comparison therefore runs a real encoder, with the wall time drawn into its picture.

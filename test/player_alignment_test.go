@@ -32,6 +32,7 @@ import (
 var rejoinCount = flag.Int("rejoins", 1000, "number of rejoins in TestPlayerStaysAlignedInALongShow with -measure")
 
 // videoGate is a proxy in front of an edge that can interrupt the push responses with video.
+// Its sessions do not offer adaptation, so that video has responses of its own.
 type videoGate struct {
 	url string
 	// open is done while video is interrupted.
@@ -45,8 +46,19 @@ func startVideoGate(t *testing.T, edgeURL string) *videoGate {
 	require.NoError(t, err)
 	gate, forward := new(videoGate), httputil.NewSingleHostReverseProxy(target)
 	forward.ErrorLog = log.New(io.Discard, "", 0)
+	forward.ModifyResponse = func(response *http.Response) error {
+		if !strings.HasSuffix(response.Request.URL.Path, "/session") {
+			return nil
+		}
+		body, err := io.ReadAll(response.Body)
+		_ = response.Body.Close()
+		// The replacement keeps the body's length.
+		response.Body = io.NopCloser(strings.NewReader(strings.Replace(string(body), `"adapts":true`, `"adapts":null`, 1)))
+		return err
+	}
 	gate.reopen(t)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del("Accept-Encoding")
 		if strings.HasPrefix(request.URL.Query().Get("tracks"), "v") {
 			ctx, cancel := context.WithCancel(*gate.open.Load())
 			defer context.AfterFunc(request.Context(), cancel)()

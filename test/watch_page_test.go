@@ -43,11 +43,14 @@ func startNginx(t *testing.T, edgeURL string) string {
 }
 
 // corruptVideoScript damages the pictures of the host's video that the page appends while isCorrupting is true.
+// Only their frames have over 600 bytes.
 const corruptVideoScript = `{
 	const append = SourceBuffer.prototype.appendBuffer;
 	SourceBuffer.prototype.appendBuffer = function (data) {
-		const payload = new TextDecoder("latin1").decode(data).indexOf("mdat") + 4;
-		if (globalThis.isCorrupting && data.length > 5000) data = data.slice().fill(0xff, payload + 5, data.length);
+		const text = new TextDecoder("latin1").decode(data);
+		const [payload, frameCount] = [text.indexOf("mdat") + 4, data[text.indexOf("trun") + 11]];
+		const hasPictures = text.startsWith("moof", 4) && data.length - payload > 600 * frameCount;
+		if (globalThis.isCorrupting && hasPictures) data = data.slice().fill(0xff, payload + 5, data.length);
 		append.call(this, data);
 	};
 	globalThis.isCorrupting = true;

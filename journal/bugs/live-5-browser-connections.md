@@ -14,7 +14,7 @@ The last mile falls from 20 Mbit/s to 150 kbit/s under a rendition of 2.5 Mbit/s
 | Video always on a WebSocket | 0 | 0 | 7,353 ms | 6,701 ms |
 | Also probes on a WebSocket, and whole audio parts on audio-only | 0 | 0 | 0 | 0 |
 | The edge's ladder, in one response | 1,106 ms | 1,425 to 1,887 ms | 3,558 ms | 3,567 ms |
-| Queued audio ends the edge's ladder, and distant viewers never use it | FINAL_ROW |
+| Queued audio ends the edge's ladder, and distant viewers never use it | 395 ms | 168 ms | 1,620 ms | 191 ms |
 
 Through the proxy, a cancelled probe of 62 kB still arrived before the audio. The third row also needed a fix of the test's forwarder, which had not passed a close on.
 
@@ -26,7 +26,7 @@ A dead connection in a page of another origin gave 20 s of silence. It now gives
 | Moving the video to a WebSocket after the start | The overlap repeats three round trips of video, and a join is when a link is most often overestimated |
 | The request's whole target in the first message | It would bypass a proxy's rules for paths |
 
-IFRAME_TEXT
+The player opens the WebSocket from an `iframe`, whose removal should drop the connection where `close` would read on through a proxy's buffer. A plain `close` was not measured beside it. Behind the proxy, audio first had to be 700 ms late on arrival to count as queued, which gave 2,368 ms; it is now 350 ms.
 
 **Cost.** One more TLS handshake for each join over HTTPS. A change of channel without a preload takes one more round trip, and a switch by the player two.
 

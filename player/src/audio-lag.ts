@@ -1,10 +1,12 @@
 // Measures how much later audio arrives than it has at best. Times are in ms.
 import type { ClusterClock } from "./clock.js";
-import { MAX_VIDEO_LAG } from "./ladder.js";
 import type { AudioSpan } from "./span.js";
 
+/** Beyond the jitter of a path that carries its rendition. */
+const MIN_QUEUE_DELAY = 350;
+
 export class AudioLag {
-  /** True while audio keeps arriving more than MAX_VIDEO_LAG late, as behind video in a proxy's buffer. */
+  /** True while audio keeps arriving more than MIN_QUEUE_DELAY late, as behind video in a proxy's buffer. */
   isQueued = false;
   #lowestAge: number;
 
@@ -24,6 +26,6 @@ export class AudioLag {
   observe(now: number, span: AudioSpan): void {
     this.#lowestAge = Math.min(this.#lowestAge, this.clock.measureAge(now, span.captureTime));
     this.endCaptureTime = Math.max(this.endCaptureTime, span.captureTime + span.end - span.start);
-    this.isQueued = this.measure(now) >= MAX_VIDEO_LAG;
+    this.isQueued = this.measure(now) >= MIN_QUEUE_DELAY;
   }
 }

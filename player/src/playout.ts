@@ -225,7 +225,7 @@ export class Playout {
 
   /** Records the arrival of a live span of track, whose first frame has captureTime. */
   observeArrival(now: number, track: number, captureTime: number): void {
-    const lead = track === TRACK_AUDIO ? RENDER_LEAD : VIDEO_RENDER_LEAD;
+    const lead = track === TRACK_AUDIO || !this.#options.audioCodec ? RENDER_LEAD : VIDEO_RENDER_LEAD;
     this.pacer.observeArrival(now, this.#options.clock.measureAge(now, captureTime) + lead);
   }
 
@@ -390,10 +390,12 @@ export class Playout {
         this.#isPositioned = true;
         this.#seekTo(first);
       }
-      // A link that needs a reserve would take long to deliver its backlog, so playback starts behind its target.
+      // A slow link would take long to deliver its backlog, so playback starts behind its target.
       const covered = Math.min(position, (video.at(-1)?.end ?? -Infinity) - MIN_JOIN_VIDEO);
       const startsEarly =
-        !this.isLive && this.pacer.reserve > 0 && covered >= Math.max(first, this.#findTargetPosition(now, newest, MAX_TARGET));
+        !this.isLive &&
+        (this.pacer.reserve > 0 || now - this.#waitingSince >= MIN_JOIN_WAIT) &&
+        covered >= Math.max(first, this.#findTargetPosition(now, newest, MAX_TARGET));
       if (startsEarly) position = covered;
       const isReady =
         now >= this.startTime &&

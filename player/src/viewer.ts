@@ -553,7 +553,9 @@ export class Viewer implements RouterHost {
     const frames = cursor.advance(stream, span, isSwitch);
     // Playback must not outrun a backlog from which it plays.
     const isPlayed = playout.isPlaying && frames !== undefined && frames.start > playout.position;
-    if ((stream.isLive || isPlayed) && hasFrames && this.#lastAudio && span.track === cursor.track) {
+    // In one response, audio overtakes the backlog of video.
+    const isLive = stream.isLive && (!stream.hasAudio || span.end > this.#audioEnd - PART_DURATION);
+    if ((isLive || isPlayed) && hasFrames && this.#lastAudio && span.track === cursor.track) {
       playout.isLive = true;
       this.#observeArrival(now, span, this.#lastAudio.captureTime + span.start - this.#lastAudio.start, hasWaited);
     }
