@@ -45,4 +45,4 @@ The media tester, a model, detached the microphone for 5 s, and the picture then
 
 ## Not done
 
-A capped uplink, layers that stop or change size, limits on ffmpeg's CPU and memory, and ICE over TCP.
+Layers that stop or change size, and ICE over TCP. A capped uplink is measured [with the target bitrate](target-bitrate.md).
