@@ -92,18 +92,6 @@ func ReadChunkHeader(reader *wire.Reader) *Chunk {
 	return chunk
 }
 
-// AppendTo appends the encoding of c with its payload.
-func (c *Chunk) AppendTo(buffer []byte) []byte {
-	return wire.AppendBytes(c.AppendHeader(buffer), c.Payload)
-}
-
-// ReadChunk is the inverse of Chunk.AppendTo. The payload aliases the input.
-func ReadChunk(reader *wire.Reader) *Chunk {
-	chunk := ReadChunkHeader(reader)
-	chunk.Payload = reader.ReadBytes()
-	return chunk
-}
-
 // FrameRange is the frame numbers from First to before End.
 type FrameRange struct{ First, End uint64 }
 

@@ -24,8 +24,10 @@ func TestEveryChunkAndNoticeRoundTrips(t *testing.T) {
 		for _, track := range drawTracks(t) {
 			notice.Frames[track] = draw[FrameRange](t)
 		}
-		reader := wire.NewReader(notice.AppendTo(chunk.AppendTo(nil)))
-		require.Equal(t, chunk, ReadChunk(&reader))
+		reader := wire.NewReader(notice.AppendTo(chunk.AppendHeader(nil)))
+		decodedChunk := ReadChunkHeader(&reader)
+		decodedChunk.Payload = chunk.Payload
+		require.Equal(t, chunk, decodedChunk)
 		require.Equal(t, notice, ReadChunkNotice(&reader))
 		require.NoError(t, reader.Err())
 		require.Zero(t, reader.Len())
