@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,15 +48,20 @@ func TestEventBetweenShowsIsNotSavedInTheNextGeneration(t *testing.T) {
 	f.cluster.PutChannel(f.record)
 	f.startHost(nil)
 	f.waitUntil(func() bool { return media.GenerationOf(f.getStatus().PartIndex) == 2 })
+	// The second event is from after the capture of the next show's first frame, and before that show had an entry.
+	entries := f.readEntries()
+	first := entries[slices.IndexFunc(entries, func(entry media.IndexEntry) bool { return entry.Index == media.FirstIndex(2) })]
 	// The next origin cannot tell from its tail whether the generation continues a show.
 	f.cluster.Stop(f.getStatus().Origin)
-	request := appendEventRequest{Channel: testChannel, Event: media.Event{ID: "between", Type: "bid"}, ReceivedAt: receivedAt, Generation: 1}
-	result, _, err := callOrigin[appendEventRequest, appendEventResult](t.Context(), f.cluster.Node("d").Environment, testChannel, methodAppendEvent, request)
-	if err != nil && f.getTime().Sub(receivedAt) > originCallTimeout {
-		t.Skip("the request has expired during the failover")
+	for id, eventTime := range map[string]time.Time{"between": receivedAt, "before-first-entry": first.CaptureTime.Add(time.Millisecond)} {
+		request := appendEventRequest{Channel: testChannel, Event: media.Event{ID: id, Type: "bid"}, ReceivedAt: eventTime, Generation: 1}
+		result, _, err := callOrigin[appendEventRequest, appendEventResult](t.Context(), f.cluster.Node("d").Environment, testChannel, methodAppendEvent, request)
+		if err != nil && f.getTime().Sub(receivedAt) > originCallTimeout {
+			t.Skip("the request has expired during the failover")
+		}
+		require.NoError(t, err)
+		assert.Equal(t, eventStatusNoShow, result.Status, id)
 	}
-	require.NoError(t, err)
-	assert.Equal(t, eventStatusNoShow, result.Status)
 }
 
 func TestEventIDOutlivesAShortRetention(t *testing.T) {

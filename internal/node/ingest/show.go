@@ -36,7 +36,7 @@ type show struct {
 	liveSince time.Time
 	// generationStartedAt is when the first entry of the generation was cut, or zero if this origin does not have it.
 	generationStartedAt time.Time
-	// mayContinueShow is true during the first show of a later generation, if this origin has started it.
+	// mayContinueShow is true during the first show of a later generation, if this origin has started it or has its first entry.
 	mayContinueShow bool
 	// isTakeover is true if the show was running before this origin.
 	isTakeover   bool
@@ -56,16 +56,18 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}),
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(),
 	}
+	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
+	s.mayContinueShow = hasEarlierGeneration && (len(tail) == 0 || startsGeneration(&tail[0].Entry))
 	for _, record := range tail {
-		if entry := &record.Entry; s.lastSaved != nil && s.lastSaved.EndOfShow {
+		entry := &record.Entry
+		if startsGeneration(entry) || s.lastSaved != nil && s.lastSaved.EndOfShow {
 			s.liveSince = getCutTime(entry)
 		}
+		s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 		s.setLastSaved(&record.Entry)
 		service.archive.startSave(origin.Channel(), s.events.recordEntry(s.lastSaved))
 	}
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
-	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
-	s.mayContinueShow = hasEarlierGeneration && len(tail) == 0
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: origin, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
