@@ -145,6 +145,17 @@ func TestRetransmissionsAndALongerRouteCauseNoStepDown(t *testing.T) {
 	require.Less(t, s.now-s.position, 2*testStep)
 }
 
+func TestOneOutageOfAFastPathCausesNoStepDown(t *testing.T) {
+	s := newFluidSession(6e6, time.Second)
+	for range 5 {
+		s.run(3 * time.Second)
+		s.bitrate = 0
+		s.run(250 * time.Millisecond)
+		s.bitrate = 6e6
+	}
+	require.Equal(t, []string{"v0"}, s.switches)
+}
+
 func TestPausesOfTheEdgeCauseNoStepDownOrSkip(t *testing.T) {
 	s := newFluidSession(50e6, time.Second)
 	s.run(5 * time.Second)

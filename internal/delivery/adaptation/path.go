@@ -19,6 +19,8 @@ const (
 	baseRoundTripPeriod = 2 * time.Second
 	// maxSampleInterval is the longest time between two busy samples in which the path cannot have been idle for long.
 	maxSampleInterval = 45 * time.Millisecond
+	// minPause exceeds the time between the samples of a response whose socket is full, on a path of 2.5 Mbit/s.
+	minPause = 100 * time.Millisecond
 	// maxRouteChange is the rise of the round trip that does not look like congestion.
 	maxRouteChange = 180 * time.Millisecond
 	// minWriteInterval is the resolution of the times of writes.
@@ -70,10 +72,10 @@ type path struct {
 	isBacklogged bool
 	// stalledTime is the busy time since bytes were last delivered.
 	stalledTime time.Duration
-	// hasProgressed is true if bytes were delivered since the path became busy.
-	hasProgressed bool
-	recent        transfer
-	busyTime      time.Duration
+	// hasPaused is true if a pause was ignored since the path became busy.
+	hasPaused bool
+	recent    transfer
+	busyTime  time.Duration
 }
 
 func newPath(now time.Duration, sample Sample) path {
@@ -111,7 +113,7 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 	// A path that has delivered everything during a long interval has waited for the edge.
 	case sample.IsPaused || previous.IsPaused || !p.isBusy() || p.writeCount == 0 && interval > maxSampleInterval:
 		p.raiseCapacity(transfer{busy.bytes, p.stalledTime + interval})
-		p.stalledTime, p.hasProgressed = 0, false
+		p.stalledTime, p.hasPaused = 0, false
 		return transfer{}
 	case p.queueDelay >= interval || wasBusy && (interval <= maxSampleInterval || isBacklogged):
 		busy.duration = interval
@@ -125,9 +127,9 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 		return transfer{}
 	}
 	busy.duration, p.stalledTime = p.stalledTime, 0
-	// A single pause may be a longer route. A slow path pauses again.
-	isFirst := !p.hasProgressed
-	if p.hasProgressed = true; isFirst && busy.duration > maxSampleInterval && busy.duration < maxRouteChange {
+	// A single pause may be a timeout or a longer route. A slow path pauses again.
+	if !p.hasPaused && busy.duration > minPause {
+		p.hasPaused = true
 		return transfer{}
 	}
 	if now-p.busyTime > capacityLifetime {
