@@ -73,5 +73,15 @@ The simulation's costs are close to the model's by construction.
 The controller first planned for 90% of a site's CPU. An edge node groups the frames of all channels from about 80%, so the controller would never have acted. It now plans for 66%,
 where a node stops grouping. That gives up a fifth of the capacity for streaming. Reporting the load that a node would have without grouping could regain it.
 
-`scarce-cpu.yaml` has been run only on two cores of a machine with heavy steal time. With 550 viewers the run was invalid. With 220 it was valid, without a violation, and the controller
-moved feeds for `cpu`, but the bidders' p99 was 830 ms against the threshold of 500, with the generator's timers 67 ms late at p99. It therefore shows no gain yet, and no fixed strategy was run.
+`scarce-cpu.yaml` runs the choice on a cluster: 8 channels and 420 viewers at reduced payload, and an edge with 0.28 cores. One run each, on two cores of a shared machine:
+
+| Strategy | p99 of the bidders, whose budget is 450 ms | p99 of the others | Edge cores |
+|---|--:|--:|--:|
+| Solver | 415 ms | 410 ms | 0.183 |
+| Most popular first | 535 ms | 525 ms | 0.172 |
+| All at the edge, where the node's own grouping settled at 37 ms | 380 ms | 380 ms | 0.189 |
+
+The solver keeps the budget and beats the popularity rule, but it does not win. The node's grouping is finer than steps of 100 ms and may use 80% of the CPU, and at this mild scarcity it
+keeps every budget too. The solver should win where uniform grouping has to exceed the tightest budgets. That case was not run.
+
+The scenario was resized twice. With 550 viewers the run was invalid, under heavy steal time. With 220 and a budget of 500 ms it failed at 830 ms on the same busy machine, and once that was calm it passed at 320 ms with no scarcity and no move.

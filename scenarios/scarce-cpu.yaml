@@ -12,15 +12,15 @@ topology:
     - {from: washington, to: frankfurt, ms: 91}
     - {from: dallas, to: frankfurt, ms: 123}
   sites:
-    - {name: boston, region: washington, round_trip_ms: 15, cpu_cores: 0.25}
+    - {name: boston, region: washington, round_trip_ms: 15, cpu_cores: 0.28}
 channels:
   - {name: talks, count: 4, regions: [washington], ladder_kbps: [2500]}
-  - {name: auctions, count: 4, regions: [washington], ladder_kbps: [2500], budget: 500ms}
+  - {name: auctions, count: 4, regions: [washington], ladder_kbps: [2500], budget: 450ms}
 viewers:
-  - {name: listeners, count: 160, ramp: 15s, channels: [talks], popularity: {distribution: uniform}, network: {round_trip: 40ms}}
-  - {name: bidders, count: 60, ramp: 15s, channels: [auctions], popularity: {distribution: uniform}, network: {round_trip: 40ms}}
+  - {name: listeners, count: 320, ramp: 15s, channels: [talks], popularity: {distribution: uniform}, network: {round_trip: 40ms}}
+  - {name: bidders, count: 100, ramp: 15s, channels: [auctions], popularity: {distribution: uniform}, network: {round_trip: 40ms}}
 thresholds:
-  - {figure: delay_ms.p99, max: 500, cohort: bidders, from: 50s}
+  - {figure: delay_ms.p99, max: 450, cohort: bidders, from: 50s}
   - {figure: delay_ms.p99, max: 1499, cohort: listeners, from: 50s}
   - {figure: placement.reversals, max: 0}
   - {figure: frames.lost, max: 0}
