@@ -37,7 +37,7 @@ const (
 	// browser player. That adds no delay for a span that arrives in time, and at most lowBuffer for any other.
 	lowBuffer    = 150 * time.Millisecond
 	drainingRate = 0.5
-	// Playback does not catch up while video trails the audio, and less than minCatchUpVideo of it is left.
+	// Playback does not catch up while a backlog of video arrives, and less than minCatchUpVideo of it is left.
 	minCatchUpVideo = 350 * time.Millisecond
 	// maxSlowdown is what the pacer's lowest rate adds to the delay in one part.
 	maxSlowdown = 40 * time.Millisecond
@@ -436,7 +436,9 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.rate = b.Pacer.UpdateRate(b.delay); !b.isLate && b.delay > b.maxDelay-maxSlowdown {
 		b.rate = max(b.rate, 1)
 	}
-	if end := b.findEnd(); end < b.audio[len(b.audio)-1].End-ladder.PartDuration && end-b.position < minCatchUpVideo {
+	end := b.findEnd()
+	isBacklogged := b.StartsEarly && !b.IsLive || end < b.audio[len(b.audio)-1].End-ladder.PartDuration
+	if isBacklogged && end-b.position < minCatchUpVideo {
 		b.rate = min(b.rate, 1)
 	}
 }
