@@ -82,3 +82,14 @@ I expected the early start to be the gain. But the first part of the top renditi
 - After a move to a slower edge, or to one without chunks, closing the old stream stalled the viewer. The target now follows the new stream's arrivals while the old one still delivers, and the old one closes once the buffer covers them.
 - In `rolling-restart.yaml`, viewers stalled at every second edge restart, 148 s in all. Their new edge had just started, delivered its first chunks in time, and then paused for 250 ms while it fetched all other channels. The old streams now stay for 1 s unless the link is constrained. In a reproduction with two sites, that restart cost 9 s before and none after.
 - Over LL-HLS, failover left video out for 514 ms where a test allows 500. The video's connection now opens when the hedge's playlist is ahead.
+
+## Runs at full size
+
+All were on a 32-core virtual machine whose host was contended, and none is a valid measurement of the delay.
+
+| Run | CPU time stolen by the host | Result |
+|---|--:|---|
+| `steady.yaml`, two responses | 279 s in 99 s | No violation, and no second with 0.6 s of stalls. Regional nodes 4.8 cores, edges 5.5, generators 7.3 |
+| `rolling-restart.yaml`, before the overlap above | 502 s in 230 s | Failed with 148 s on hold |
+| `steady-immediate`, `steady`, `site-loss` and `rolling-restart` with the edge's ladder | 830 to 1,580 s in about 210 s | Each had `P3.gap_cause` violations, and the first `P2.listed_age` too. The edge then took its own pauses for a slow path, which was fixed afterwards. Whether that was the only cause is not known |
+| `mobile-viewers.yaml` in the same series, timers 73 ms late | The same | Failed: p50 875 ms, 1.62% out of budget, 68% of the bitrate, four P4 violations |
