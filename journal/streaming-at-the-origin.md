@@ -49,6 +49,8 @@ The spread between runs is as large as the differences. The runs last 16 s, so t
 
 **The chunk log starved entries on a slow disk.** In `slow-disks.yaml` at half its channels, audio was silent for up to 2.9 s, and origins moved 15 times. The first guess was that chunks took the throughput, so they were made to yield at 100 ms of delay in any log. Two runs then had 29% and 68% of viewing out of budget, against 4.6% without streaming. The metrics showed that chunks had stopped within a second, while one node's media commits stayed 290 ms long for 6 s. The media log measures a flush's overhead with one minimal commit, and that had waited behind the last chunk commit. A probe that shares the disk with a chunk commit is now repeated: 4.8% and 5.4% in two runs of the shortened scenario, against 4.8% without streaming, with no origin moved. Streaming viewers still stall once when the fault starts, for about 0.3 s.
 
+**Overload.** `regional-overload.yaml` passed with streaming, at 4.8% of viewing out of budget. Its limit is one that a node cannot see, so streaming stopped in the same second in which shedding began. In `recovery-pause.yaml`, whose nodes know their cores, two nodes streamed only 10 to 30% of their channels and shed nothing before the fault. That run failed with 2.6% out of budget 10 s after the pause, against a limit of 1%, and one without streaming passed. Resuming streaming only after the backlog was tried in one run, on a noisier machine: it failed too, with 2.9 s of silence, and was not kept.
+
 **Planted bugs.** Of 11, the first schedules missed two. One edit had no effect, because an overdue chunk is written again after 5 s. The other, streaming before the offset is saved, moves a frame only if the next origin chooses another offset under the same discontinuity sequence, which took 354 seeds of a schedule made for it. The test now checks the rule itself at each chunk.
 
 **A partly resent part** was never saved: [bugs/loss-partly-resent-part.md](bugs/loss-partly-resent-part.md).
