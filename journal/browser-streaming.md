@@ -51,6 +51,10 @@ Four mistakes came from rules that counted parts:
 | Joins at 0.8 to 2.3 Mbit/s moved after 2.8 s at p95, from 1.7 s | Each audio chunk reset the ladder's confirmation of a slow transfer | One check for each part: 2.3 s |
 | The same | Without a fixed reserve, a join waited for the live point | It starts up to 1.38 s behind, and catches up: 1.0 s |
 
+## The cost of one response
+
+When the last mile falls to 150 kbit/s, two responses and a delay of 720 ms gave no audio gap in 20 runs. Two responses with the short buffer gave 0 and 206 ms, in one run each. One response gives 467 to 676 ms in 20 runs, because the audio is behind video that the edge has already sent. That keeps the promise of 2 s, but `TestPlayerKeepsAudioOnSlowLink -measure` misses its target of 300 ms. An adapting response for video beside a separate one for audio should avoid it, for a second write at the edge. It was not built.
+
 ## Preload
 
 A preload is an ordinary viewer whose playout has no element yet, so it needed no second code path. On 8 Mbit/s with a round trip of 80 ms and keyframes every 2 s, in 20 switches each:
@@ -58,11 +62,20 @@ A preload is an ordinary viewer whose playout has no element yet, so it needed n
 | Version | Picture moves, p50 / p95, without | With a preload |
 |---|--:|--:|
 | Whole parts, the player's ladder | 880 / 1,315 ms | 110 / 138 ms |
+| Chunks, the edge's ladder | 595 / 648 ms | 142 / 218 ms |
 
 A second, playing element would also save the decoder's start, but doubles the decoding on a phone, and the page would have to swap elements. It was not built.
 
 ## Beside WebRTC
 
-[docs/players.md](../docs/players.md#measured-figures) has the figures.
+[docs/players.md](../docs/players.md#beside-webrtc) has the last run. An earlier one had the player's own ladder, and whole parts for `saved`. The figures are the delay at p50 and p99, and the time in freezes.
+
+| Loss | WebRTC | `immediate` | `saved`, whole parts |
+|--:|---|---|---|
+| 0 | 217 / 236 ms, 0.1 s | 270 / 336 ms | 470 / 553 ms |
+| 1% | 149 / 150 ms | 290 / 357 ms | 466 / 782 ms |
+| 3% | 105 / 139 ms, 2.8 s | 502 / 806 ms, 1.1 s | 972 / 1,006 ms |
+
+WebRTC's delay does not follow the loss. Why it varies between runs was not traced. The kernel had no netem, so the two do not share one implementation of loss.
 
 **A wrong first result.** With the synthetic host, WebRTC showed 296 of 900 frames at 1% loss and 97 at 3%, although every packet was retransmitted. With x264's stream it showed 278 of 300 at 1%. The synthetic frames end in filler NAL units, which is the probable cause. The comparison therefore runs a real encoder, with the wall time drawn into its picture.
