@@ -16,6 +16,9 @@ Each entry records a design decision: the problem, the options with their number
 | [CPU cost of ingest](ingest-cpu.md) | Batching saves about 3%, and reusing buffers 8% of memory |
 | [Show state, events and webhooks](show-records.md) | An event over the rate is refused, not queued |
 | [Event sequence numbers](event-sequence.md) | Players order and recover events by number |
+| [Streaming from the origin](streaming-at-the-origin.md) | Each frame leaves as a chunk, and a short log saves it before its part exists |
+| [The browser publisher](browser-publisher.md) | The page encodes AAC itself, so a resent frame has one content |
+| [The target bitrate](target-bitrate.md) | The origin tells each native host what its uplink carries |
 
 ## Storage
 
@@ -30,6 +33,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The part log's CPU](part-log.md) | Commits that are 5 and 10 ms apart save about 8% of regional CPU |
 | [Memory of a regional node](regional-memory.md) | The collector's headroom follows the memory that it scans |
 | [Clocks and retention](clocks-and-retention.md) | Each region has one vote on cluster time |
+| [Bulk repair](bulk-repair.md) | Ranges from all peers, paced by their effect on live media. Full payload missed the target |
 
 ## Links and distribution
 
@@ -40,6 +44,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Distribution](distribution.md) | One hub serves every hop |
 | [Verdicts, leases and probes](distribution-trials.md) | A route is tried with real media, at a priority that yields |
 | [The cuts on one backhaul](distribution-cuts.md) | On a healthy link they differ by about 1 ms |
+| [Distributing chunks](chunk-distribution.md) | Hubs rebuild parts from chunks, so media crosses each link once |
 
 ## Edges
 
@@ -52,6 +57,9 @@ Each entry records a design decision: the problem, the options with their number
 | [Playlists and age limits](edge-playlists.md) | Entries are unlisted at 4.5 s, since 4.8 s broke the limit of 5 s |
 | [Stock players](stock-players.md) | Segments stay at 1 s |
 | [Withdrawal of access](access-withdrawal.md) | It is in force once two replicas have it on disk |
+| [Chunks at the edge](chunks-at-the-edge.md) | Each response gets each frame once, from chunks or from its part |
+| [The edge chooses the rendition](edge-adaptation.md) | From the socket's delivery rate, in one response with the audio |
+| [The cost of an edge](edge-cost.md) | Own record framing with Go's cipher, and threads that follow the load |
 
 ## Players
 
@@ -59,11 +67,14 @@ Each entry records a design decision: the problem, the options with their number
 |---|---|
 | [Audio as the master clock](audio-clock.md) | No stage and no player re-times audio |
 | [The ladder](viewer-ladder.md) | The steps from a first ladder that failed on mobile links |
-| [The playout target](playout-target.md) | The target follows the path |
-| [One push response or two](push-responses.md) | Two, because one misses the limit on audio gaps |
+| [The playout target](playout-target.md) | The target follows the path, above a floor that was later removed |
+| [One push response or two](push-responses.md) | Two, unless the edge chooses the rendition |
 | [Failover](viewer-failover.md) | Hedges are bounded, so they do not amplify an overload |
 | [Return to the join's site](return-to-the-join-site.md) | A viewer that a fault has moved goes back |
 | [Distant viewers](distant-viewers.md) | A request's timeout starts after the handshakes |
+| [A playout buffer without a floor](playout-buffer.md) | The target is the recent arrivals plus a margin |
+| [Chunks in the Go viewer](chunks-in-the-viewer.md) | The viewer and the checker follow frame numbers |
+| [Streaming in the browser](browser-streaming.md) | Chromium needs 75 ms of audio ahead, and 45 ms more at any other rate |
 
 ## Control
 
@@ -78,6 +89,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Fair baselines](placement-baselines.md) | Fixed strategies with the same caps and steering come close to the controller |
 | [Status](status.md) | The status follows what players report |
 | [Late viewers by cause](late-viewers-by-cause.md) | Only a fault of the delivery degrades a site |
+| [The cost of a directory change](directory-cost.md) | It no longer grows with the directory. Memory still does |
 
 ## Testing
 
