@@ -13,6 +13,8 @@ export class VideoCursor {
   /** True from a gap in the video until more of it arrives. */
   hasGap = false;
   #lastFrame: FrameTime | undefined;
+  /** The stream that delivered the last frame. */
+  #lastStream: Stream | undefined;
   #end = -Infinity;
   #ordinal = 0;
   /** B-frames delay the display of all video by the keyframe's composition offset. */
@@ -46,9 +48,12 @@ export class VideoCursor {
   advance(stream: Stream, span: Span, startsTrack: boolean): VideoSpan | undefined {
     // A gap does not revoke the chunks of its indexes, and the edge continues those only if no frame is missing.
     if (span.chunk && !span.keyframe) stream.hasVideoGap = false;
-    const knownCount = startsTrack ? 0 : this.#countKnownFrames(span);
+    const overlapCount = startsTrack ? 0 : this.#countKnownFrames(span);
+    // A stream repeats no frame, so a keyframe that overlaps its own video starts a new session of the host.
+    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && stream === this.#lastStream);
+    const knownCount = restarts ? 0 : overlapCount;
     const isDecodable = startsTrack || this.#isConnected(stream) || (span.keyframe && span.track === this.track);
-    const isContinuation = !startsTrack && (knownCount > 0 || this.#isConnected(stream));
+    const isContinuation = !restarts && (knownCount > 0 || this.#isConnected(stream));
     const isNew = isDecodable && knownCount < span.frames.length;
     if (isNew) [this.track, this.#lastFrame, this.#end, this.hasGap] = [span.track, span.frames.at(-1), span.end, false];
     if (startsTrack) [this.nextIndex, this.nextPosition] = [span.index, ""];
@@ -58,6 +63,7 @@ export class VideoCursor {
     stream.hasVideoGap &&= span.frames.length === 0;
     if (this.#isConnected(stream)) this.nextIndex = Math.max(this.nextIndex, span.chunk ? span.index : span.index + 1);
     if (!isNew) return undefined;
+    this.#lastStream = stream;
     if (span.chunk) this.nextPosition = span.chunk.nextPosition;
     const frames = sliceFrames(span, knownCount);
     if (frames.keyframe) this.#reorderDelay = frames.offset;

@@ -4,6 +4,8 @@ import { closeDecodeGap, encodeFragment, FILLER_INIT, readTiming } from "../src/
 import { Player, type PlayerOptions } from "../src/player.js";
 import { TRACK_AUDIO, TRACK_VIDEO_0, VIDEO_TIMESCALE } from "../src/protocol.js";
 import { trimAudio } from "../src/span.js";
+import type { Stream } from "../src/stream.js";
+import { VideoCursor } from "../src/video-cursor.js";
 import { installBrowser } from "./mock-browser.js";
 import { MockEdges } from "./mock-edge.js";
 import { CHUNK_AGE, FRAME_DURATION, listFrames, MockPush } from "./mock-push.js";
@@ -219,4 +221,22 @@ test("audio keeps the frames that lie mostly after a position", () => {
   };
   const captureTimes = [0, 100, 109, 111, 140, 151, 160].map((position) => trimAudio(span, position)?.captureTime);
   assert.deepEqual(captureTimes, [5000, 5000, 5000, 5020, 5040, undefined, undefined]);
+});
+
+test("a new session's keyframe is kept although it is decoded before the last chunk", () => {
+  const [cursor, stream] = [
+    new VideoCursor(0),
+    { video: TRACK_VIDEO_0, videoDecodeTime: -Infinity, hasVideoGap: false } as Stream,
+  ];
+  const advance = (start: number, startsTrack: boolean) => {
+    const data = encodeFrames(start, 10);
+    return cursor.advance(
+      stream,
+      { ...readTiming(data, VIDEO_TIMESCALE), track: TRACK_VIDEO_0, index: 0, init: FILLER_INIT, data },
+      startsTrack,
+    );
+  };
+  const [first, second] = [advance(0, true), advance(95, false)];
+  assert.equal(second?.frames.length, 10);
+  assert.equal(second?.ordinal, (first?.ordinal ?? 0) + 2);
 });
