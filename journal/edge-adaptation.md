@@ -29,6 +29,8 @@ A cumulative sum of the time by which a busy path falls behind the bitrate finds
 | On real sockets, viewers stayed on 2.5 Mbit/s over a 2.1 Mbit/s link for 8 s, with skips. Acknowledgements came in bursts of 14 kB, each of which ended the busy period | A path is also busy while video waits for it | With the join's fixes, in `livedge bench`: 1.95% to 0.45% out of budget. The simulation had not shown it |
 | A probe needed 110% of the lowest bitrate, so links between 564 and 650 kbit/s never got video back, which violates P4 | 85% is enough, and video is given up below 70% | In packet mode, five such violations before |
 | Skipping at 700 ms of lag cut holes into joins that were catching up | Skip by the frame's age | 0.74% to 0.47% out of budget at 1.4 s. 1.2 s then gave 0.28% against 0.45%, because a joining player cannot start on older video |
+| A pause of the edge's process made its video late, and it stepped down or skipped on a healthy link | An interval in which the path delivered everything is no measurement | The smoke scenario had failed under the race detector |
+| In `livedge bench`, stalls of about 200 ms sent viewers of 5 Mbit/s links to the lowest rendition. Only pauses under 180 ms were ignored | The first pause is ignored however long it is | Bitrate 78.2% to 85.3%, in one run each. LL-HLS, which this does not affect, rose by 4.7 points too |
 | A collapse to 130 kbit/s was silent for 1.6 to 2.06 s | The player reconnects once audio is 350 ms late and data only trickles | 1.0 to 1.6 s. Two responses had 0 to 0.2 s, with the 1,380 ms reserve |
 
 ## The join
@@ -47,6 +49,20 @@ The scenario allows 5% of sessions more than four switches a minute, so one visi
 The third row is nearest to the target of 480 ms, and fails the 80% without which a run is invalid. The fifth passed here and failed on real sockets, with 77% and too many switches: 40 ms is one burst of acknowledgements, so the estimate was off by up to 40% either way. With ACKs, slow start makes the result too late for most joins: the first frame is at 525 ms, and 13% of sessions exceed the switch limit.
 
 A message that tells the player when the measurement has ended would replace the fixed wait, and fit both kinds of path. Measuring during the session request would save a round trip. Neither was built.
+
+## Runs of the scenario
+
+`livedge bench scenarios/mobile-viewers.yaml --scale-viewers 0.07 --scale-channels 0.2 --scale-sites 0.5`, full payload, on 3 cores of a busy machine. The figures include the LL-HLS cohort.
+
+| Run | Timers late at p99 | p50 | Out of budget | Bitrate | First frame p50 | Switches at p95 | Result |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Seed 1 | 21 ms | 620 ms | 0.43% | 85.3% | 670 ms | 4 | Passed |
+| Seed 2 | 34 ms | 660 ms | 0.52% | 83.4% | 790 ms | 5 | Failed on the switches |
+| Seed 2, 22 s of credit a switch (rejected) | 44 ms | 705 ms | 1.07% | 72.3% | 795 ms | 5 | Failed. Hosts had gaps too |
+| Seed 1 in packet mode | 14 ms | 630 ms | 1.97% | 69.0% | 605 ms | 6 | Failed, with one silence of 3.6 s on a link of about 450 kbit/s |
+| Packet mode with the player's own ladder, an earlier commit, `release: immediate`, 8% of the viewers | Not kept | 1,190 ms | 7.40% | 56.6% | Not kept | Not kept | Failed, with 17 silences of up to 8.1 s |
+
+In the simulation, 22 s of credit took the sessions over the switch limit from 3.3% to 2.1%, and the bitrate from 85.5% to 83.0%. The kernel's TCP (BBR) is much harder than the proxy's model for either design, and was not tuned for.
 
 ## Wrong guesses
 
