@@ -50,6 +50,8 @@ Writes and the cipher are the floor: about 1,450 millicores, or 3,200 viewers a 
 
 The holds are the price: a regional node collects garbage twice a second for 50 to 160 ms, and with two threads its timers were up to 40 ms late. In quiet runs with single frames, a limit of 70% gave 892 viewers per core, a p99 of 280 ms and 4.8 s of holds, and 50% gave 826, 265 ms and 1.8 s. The limit is 55%. `GOMAXPROCS` cannot be raised during a collection, so a late timer keeps the additional threads for 10 s. On a busy host, holds were 100 to 880 s with any number of threads.
 
+The final code gave 1,467 to 1,550 viewers per core with whole parts, against about 1,700 in this table. In between, the limit fell to 55%, viewers changed from `push-single` to the edge's choice of renditions, which starts each join on a low rendition and pads it, and the machine was another one. We did not separate these. The previous release, which failed with unexplained upstream gaps on a busy host in that series, shows that such gaps are not new.
+
 **One copy less of each chunk: about 1%** by the profile, shared.
 
 ## Not kept

@@ -16,7 +16,7 @@ import (
 // The assumed cost of serving one viewer whole parts over TLS, in cores and bytes. docs/performance.md has the measurements.
 const (
 	// viewerBitCPU is the further cost of one bit/s.
-	pushViewerCPU, hlsViewerCPU, viewerBitCPU = 0.00017, 0.00067, 9e-11
+	pushViewerCPU, hlsViewerCPU, viewerBitCPU = 0.00028, 0.00078, 9e-11
 	pushViewerMemory, hlsViewerMemory         = 40e3, 64e3
 )
 
