@@ -11,6 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/playback/ladder"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 const (
@@ -35,13 +36,18 @@ func newFixture() *fixture {
 	return f
 }
 
-// newAdaptiveFixture has no minimum delay.
-func newAdaptiveFixture() *fixture {
-	f := new(fixture)
-	f.Buffer = New(f, 0)
-	f.Pacer.IsImmediate = true
-	f.IsLive = true
-	return f
+// runWithEachRelease runs test for each release policy, with a fixture that has no minimum delay, and its expected delay.
+func runWithEachRelease(t *testing.T, test func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration)) {
+	for release, margin := range map[string]time.Duration{"immediate": 50 * time.Millisecond, "saved": 100 * time.Millisecond} {
+		t.Run(release, func(t *testing.T) {
+			test(t, func() *fixture {
+				f := new(fixture)
+				f.Buffer = New(f, 0)
+				f.Pacer.IsImmediate, f.IsLive = release == "immediate", true
+				return f
+			}, arrivalAge+margin)
+		})
+	}
 }
 
 func (f *fixture) Skip(first, last uint64)           { f.skips = append(f.skips, [2]uint64{first, last}) }
@@ -90,6 +96,7 @@ func TestLateVideoSlowsTheAudioBrieflyAndIsShownFromItsArrival(t *testing.T) {
 		assert.Equal(t, f.audio[position-1].End, f.audio[position].Start, "audio does not stop for video")
 		assert.LessOrEqual(t, f.audio[position].Delay, 700*time.Millisecond+lowBuffer)
 	}
+	assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs[:2])
 }
 
 func TestChunksPlayAsTheirPart(t *testing.T) {
@@ -251,53 +258,89 @@ func (f *fixture) receivePaced(count uint64, findAge func(index uint64) time.Dur
 }
 
 func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
-	f := newAdaptiveFixture()
-	f.receivePaced(300, func(index uint64) time.Duration {
-		if index%15 == 14 {
-			return arrivalAge + 15*time.Millisecond
-		}
-		return arrivalAge
-	})
-	for _, span := range f.audio {
-		require.InDelta(t, 550, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
-	}
-}
-
-func TestAnnouncedHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
-	f := newAdaptiveFixture()
-	f.receivePaced(100, func(index uint64) time.Duration {
-		if f.Pacer.Reserve = 0; index >= 39 && index < 65 {
-			f.Pacer.Reserve = ladder.HandoverReserve
-		}
-		if index == 50 {
-			return arrivalAge + 430*time.Millisecond
-		}
-		return arrivalAge
-	})
-	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
-	for _, span := range f.audio[80:] {
-		require.InDelta(t, 550, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
-	}
-}
-
-func TestDelayIsNormalSoonAfterAFault(t *testing.T) {
-	const firstFaultIndex, faultEndIndex = 50, 150
-	for seed := range uint64(200) {
-		f, random := newAdaptiveFixture(), rand.New(rand.NewPCG(seed, 5))
-		f.receivePaced(250, func(index uint64) time.Duration {
-			if index >= firstFaultIndex && index < faultEndIndex {
-				return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
+	runWithEachRelease(t, func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration) {
+		f := createFixture()
+		f.receivePaced(300, func(index uint64) time.Duration {
+			if index%15 == 14 {
+				return arrivalAge + 25*time.Millisecond
 			}
 			return arrivalAge
 		})
 		for _, span := range f.audio {
-			recovered := span.Start - faultEndIndex*partDuration - arrivalAge
-			if recovered >= 5*time.Second {
-				require.Less(t, span.Delay, 830*time.Millisecond, "seed %d: delay of part %d", seed, span.Index)
+			require.InDelta(t, expectedDelay.Milliseconds(), span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		}
+	})
+}
+
+func TestAnnouncedHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration) {
+		f := createFixture()
+		f.receivePaced(100, func(index uint64) time.Duration {
+			if f.Pacer.Reserve = 0; index >= 39 && index < 65 {
+				f.Pacer.Reserve = ladder.HandoverReserve
 			}
-			if recovered >= 7*time.Second {
-				require.InDelta(t, 550, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+			if index == 50 {
+				return arrivalAge + 430*time.Millisecond
+			}
+			return arrivalAge
+		})
+		assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+		for _, span := range f.audio[80:] {
+			require.InDelta(t, expectedDelay.Milliseconds(), span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		}
+	})
+}
+
+func (f *fixture) receiveWithUnannouncedPause() {
+	f.receivePaced(100, func(index uint64) time.Duration {
+		if index == 50 {
+			return arrivalAge + 400*time.Millisecond
+		}
+		return arrivalAge
+	})
+}
+
+func TestUnannouncedPauseDoesNotStallWithAMinimumDelay(t *testing.T) {
+	f := new(fixture)
+	f.Buffer = New(f, 780*time.Millisecond)
+	f.IsLive = true
+	f.receiveWithUnannouncedPause()
+	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+	for _, span := range f.audio[60:] {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
+func TestUnannouncedPauseDoesNotStall(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-14", func(t *testing.T) {
+		f := new(fixture)
+		f.Buffer = New(f, 0)
+		f.IsLive = true
+		f.receiveWithUnannouncedPause()
+		assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+	})
+}
+
+func TestDelayIsNormalSoonAfterAFault(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration) {
+		const firstFaultIndex, faultEndIndex = 50, 150
+		for seed := range uint64(200) {
+			f, random := createFixture(), rand.New(rand.NewPCG(seed, 5))
+			f.receivePaced(250, func(index uint64) time.Duration {
+				if index >= firstFaultIndex && index < faultEndIndex {
+					return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
+				}
+				return arrivalAge
+			})
+			for _, span := range f.audio {
+				recovered := span.Start - faultEndIndex*partDuration - arrivalAge
+				if recovered >= 5*time.Second {
+					require.Less(t, span.Delay, 830*time.Millisecond, "seed %d: delay of part %d", seed, span.Index)
+				}
+				if recovered >= 7*time.Second {
+					require.InDelta(t, expectedDelay.Milliseconds(), span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+				}
 			}
 		}
-	}
+	})
 }
