@@ -106,6 +106,10 @@ func TestStreamKeyReadsOnlyItsOwnChannelsStatus(t *testing.T) {
 		}
 		return nil
 	})
+	for afterSequence, expected := range map[int][2]uint64{0: {1, 20}, 2: {3, 22}} {
+		events := getStatus(fmt.Sprint("?after_sequence=", afterSequence)).Events
+		assert.Equal(t, expected, [2]uint64{events[0].Sequence, events[len(events)-1].Sequence}, "a caller that follows the events misses none")
+	}
 	assert.Len(t, getStatus("?after_sequence=23").Events, 2)
 	startedAt := time.Now()
 	assert.Empty(t, getStatus("?after_sequence=25").Events)

@@ -50,7 +50,9 @@ export class VideoCursor {
     if (span.chunk && !span.keyframe) stream.hasVideoGap = false;
     const overlapCount = startsTrack ? 0 : this.#countKnownFrames(span);
     // A stream repeats no frame, so a keyframe that overlaps its own video starts a new session of the host.
-    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && stream === this.#lastStream);
+    // So does one whose frames surround the last frame and lack it.
+    const isOtherSession = stream === this.#lastStream || (overlapCount < span.frames.length && this.#findLastFrame(span) < 0);
+    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && isOtherSession);
     const knownCount = restarts ? 0 : overlapCount;
     const isDecodable = startsTrack || this.#isConnected(stream) || (span.keyframe && span.track === this.track);
     const isContinuation = !restarts && (knownCount > 0 || this.#isConnected(stream));
@@ -72,13 +74,15 @@ export class VideoCursor {
   }
 
   /** Returns the number of frames at the start of span that are not after the last frame. */
-  #countKnownFrames({ track, frames }: Span): number {
-    const last = this.#lastFrame;
-    if (!last || track !== this.track) return 0;
-    // A frame has one presentation time in every copy.
-    const position = frames.findIndex(
-      ({ presentationTime }) => Math.abs(presentationTime - last.presentationTime) < TOLERANCE / 2,
-    );
-    return position >= 0 ? position + 1 : frames.filter(({ decodeTime }) => decodeTime < last.decodeTime).length;
+  #countKnownFrames(span: Span): number {
+    if (!this.#lastFrame || span.track !== this.track) return 0;
+    const position = this.#findLastFrame(span);
+    return position >= 0 ? position + 1 : span.frames.filter(({ decodeTime }) => decodeTime < this.decodeTime).length;
+  }
+
+  /** Returns the index of the last frame in span, or -1. A frame has one presentation time in every copy. */
+  #findLastFrame({ frames }: Span): number {
+    const lastTime = this.#lastFrame?.presentationTime ?? -Infinity;
+    return frames.findIndex(({ presentationTime }) => Math.abs(presentationTime - lastTime) < TOLERANCE / 2);
   }
 }

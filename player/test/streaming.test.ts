@@ -240,3 +240,18 @@ test("a new session's keyframe is kept although it is decoded before the last ch
   assert.equal(second?.frames.length, 10);
   assert.equal(second?.ordinal, (first?.ordinal ?? 0) + 2);
 });
+
+test("a new session's keyframe is kept after a reconnect, and a second copy of known frames is not", () => {
+  const advanceAfterReconnect = (start: number) => {
+    const cursor = new VideoCursor(0);
+    const advance = (spanStart: number, startsTrack: boolean) => {
+      const [stream, data] = [{ video: TRACK_VIDEO_0, videoDecodeTime: -Infinity } as Stream, encodeFrames(spanStart, 10)];
+      const span = { ...readTiming(data, VIDEO_TIMESCALE), track: TRACK_VIDEO_0, index: 0, init: FILLER_INIT, data };
+      return cursor.advance(stream, span, startsTrack);
+    };
+    advance(0, true);
+    return advance(start, false);
+  };
+  assert.equal(advanceAfterReconnect(95)?.frames.length, 10);
+  assert.equal(advanceAfterReconnect(0), undefined);
+});

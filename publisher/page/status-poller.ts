@@ -3,6 +3,8 @@ import { type ChannelStatus, fetchStatus, PublishError } from "../src/publisher"
 /** The pause between two requests, in ms, while the origin delays its answers and otherwise. */
 const LIVE_INTERVAL = 250;
 const IDLE_INTERVAL = 2000;
+/** A status with this many events may be followed by more. */
+const MAX_EVENT_COUNT = 20;
 /** A node confirms each refusal with the registry. */
 const REFUSED_INTERVAL = 10_000;
 
@@ -30,6 +32,7 @@ export class StatusPoller {
       const originUrl = findOriginUrl();
       await this.poll(originUrl);
       onUpdate();
+      if (this.status?.events?.length === MAX_EVENT_COUNT) continue;
       const interval = this.refusal ? REFUSED_INTERVAL : originUrl && this.status ? LIVE_INTERVAL : IDLE_INTERVAL;
       for (let waited = 0; waited < interval && findOriginUrl() === originUrl; waited += LIVE_INTERVAL) {
         await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL));

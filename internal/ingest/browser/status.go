@@ -30,7 +30,7 @@ type Status struct {
 	// ViewerCount is nil if no controller has answered. HasAllViewers is false while a region is not counted.
 	ViewerCount   *int `json:"viewer_count"`
 	HasAllViewers bool `json:"has_all_viewers"`
-	// Events are the newest ones after StatusRequest.AfterSequence, in order. Only the origin has them.
+	// Events are the next ones after StatusRequest.AfterSequence, or the newest for a request that does not wait, in order. Only the origin has them.
 	Events []Event `json:"events,omitempty"`
 	// SocketURLs are the WebSocket endpoints of the channel's replicas, the likeliest origin first.
 	SocketURLs []string `json:"socket_urls"`

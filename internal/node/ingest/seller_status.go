@@ -35,7 +35,7 @@ func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequ
 	origin := s.env.Self.Name
 	for deadline := time.Now().Add(maxStatusWait); ctx.Err() == nil; time.Sleep(tickInterval) {
 		if !s.withShow(request.Channel, func(show *show) {
-			status.State, status.Events = string(show.findState()), show.listLatestEvents(request.AfterSequence)
+			status.State, status.Events = string(show.findState()), show.listStatusEvents(request)
 		}) {
 			show, err := GetShowStatus(ctx, s.env, request.Channel)
 			if err != nil {
@@ -61,17 +61,17 @@ func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequ
 	return status, nil
 }
 
-// listLatestEvents returns the last maxStatusEventCount events of the current show that follow afterSequence.
-func (s *show) listLatestEvents(afterSequence uint64) (events []browser.Event) {
+// listStatusEvents returns maxStatusEventCount events of the current show: the next ones for a caller that follows them, and otherwise the newest.
+func (s *show) listStatusEvents(request browser.StatusRequest) (events []browser.Event) {
 	for _, record := range slices.Backward(s.events.saved) {
 		event := record.saved
-		if len(events) == maxStatusEventCount || event.Sequence <= afterSequence || event.ProgramTime.Before(s.liveSince.Add(-maxNodeClockError)) {
+		if !request.Waits && len(events) == maxStatusEventCount || event.Sequence <= request.AfterSequence || event.ProgramTime.Before(s.liveSince.Add(-maxNodeClockError)) {
 			break
 		}
 		events = append(events, browser.Event{Sequence: event.Sequence, Type: event.Type, Data: event.Data, Time: event.ProgramTime})
 	}
 	slices.Reverse(events)
-	return events
+	return events[:min(len(events), maxStatusEventCount)]
 }
 
 // activityCache holds the controllers' latest answer, so that no status waits for one.
