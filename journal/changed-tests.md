@@ -45,3 +45,19 @@ Another model, which wrote none of these changes, read the tests' removed and ch
 | The retired rendition in `failover.test.ts` | Yes: it took any read for video | Stricter: the same assertions, and heartbeats must not keep the rendition open |
 | `TestMemberWithEmptyDiskCatchesUpFromUnknownMembers` | No | The same assertion. The whole data directory is removed, and the member now runs all its services |
 | Fixtures of `client`, `ingest`, `recording` and `registry` | | No assertion is lost |
+
+## With frame streaming
+
+The review tester, a model, read every changed test. No scenario and no threshold of the checker was loosened. These became easier, or cover less:
+
+| Test | Change | State |
+|---|---|---|
+| The playout buffer's handover test | It announces the handover, and allows 6 s and not 2 s for the delay to return | The unannounced pause is back as two tests: one with a minimum delay, and the expected failure LIVE-14 |
+| `TestLatePartsThatArriveInTimeAddNoDelay` | Parts are 25 ms late, not 120 ms | With 50 ms the delay rises by 25 ms, by design |
+| `TestDelayIsNormalSoonAfterAFault` | The same upper bound after 5 s, but the new, lower target only after 7 s | Left |
+| The browser's two rejoin tests | Their proxy hides `adapts` | Alignment at a rejoin is untested in Chromium where the edge chooses the rendition |
+| `TestSellerFollowsAnUplinkThatCollapses` | Its times are checked only with `-measure` | Left |
+| `TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks` | 64 ms, not 50 | The margin is now whole audio frames |
+| The emulator's capped last mile | It hides one round trip of its queue from the server, not 200 ms | That helps the edge's adaptation, whose results over the kernel's TCP are worse |
+
+`TestBenchFailsWhenAudioDrifts` changed after that review, and has no second reader. It suspended video for 3 s, which the origin covers with repeated pictures, and had reached audio-only only through the old ladder's step down. It now suspends for 9 s, with the same assertions. The drift is then 82 and 88 ms in two runs, and 1 ms with the safeguard.

@@ -39,13 +39,14 @@ func TestSmokeScenarioPassesAndItsHistoryGivesTheSameReport(t *testing.T) {
 	assert.False(t, runForReport(t, "check", history).Valid, "the hosts are missing")
 }
 
+// The origin repeats pictures for the first 6 s of the suspension, and only the rest is audio-only.
 func TestBenchFailsWhenAudioDrifts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "drift.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(`
 warmup: 2s
-duration: 12s
+duration: 18s
 disabled_safeguards: [audio_clock]
-channels: [{count: 1, events: [{at: 3s, for: 3s, action: suspend, tracks: [video]}]}]
+channels: [{count: 1, events: [{at: 3s, for: 9s, action: suspend, tracks: [video]}]}]
 viewers: [{count: 2}]
 `), 0o600))
 	report := runForReport(t, "bench", path)
