@@ -19,7 +19,7 @@ const (
 	// eventPageTimeout exceeds the 3 s for which an edge waits for the replicas.
 	eventPageTimeout = 5 * time.Second
 	// The delay after a failure doubles from minRetryDelay to maxEventRetryDelay.
-	maxEventRetryDelay = 5 * time.Second
+	maxEventRetryDelay = 4 * time.Second
 	// maxEventTimeError bounds the error of an event's time on the viewer's clock.
 	maxEventTimeError = 2 * time.Second
 )

@@ -66,11 +66,16 @@ func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *rece
 	if part.Track != v.videoTrack || part.isFallback || !isContinuation {
 		return
 	}
-	if stream.isDecoded = true; !part.isChunk {
+	switch {
+	case !part.isChunk:
 		v.nextVideo = max(v.nextVideo, part.Index+1)
-	} else if part.keyframe {
+	case part.keyframe && stream.isDecoded:
+		// The chunk overtakes the end of the previous part, which a reconnect must still request.
+		v.nextVideo = max(v.nextVideo, min(part.Index, stream.nextVideo))
+	case part.keyframe:
 		v.nextVideo = max(v.nextVideo, part.Index)
 	}
+	stream.isDecoded = true
 	span := part.timing
 	isNew := !part.isEnd && span.TrimBefore(v.videoEnd)
 	if isNew || !part.isEnd && stream.role == roleActive && span.EndPoint().Sub(v.videoEnd) > -maxLiveParts*ladder.PartDuration {

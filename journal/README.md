@@ -102,4 +102,4 @@ Each entry records a design decision: the problem, the options with their number
 | [The cluster simulation](cluster-simulation.md) | The decision packages run together in virtual time |
 | [1,000 processes on one machine](wake-ups.md) | The number of threads follows the load |
 | [Separate machines](scale.md) | How 1.5 million viewers were fitted on them |
-| [The baseline](baseline.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |
+| [The baseline](baseline.md), [full-size runs with streaming](full-size-runs-with-streaming.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |

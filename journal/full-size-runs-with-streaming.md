@@ -1,0 +1,23 @@
+# Full-size runs with streaming
+
+Three runs on a 32-core virtual machine that ran nothing else. Its host took CPU time from it, which the table gives as steal.
+
+| Scenario | Steal | Result |
+|---|--:|---|
+| `site-loss` | 301 s, 9% | Valid. Push delay 430 ms at p50 and 660 ms at p99, 0.22% out of budget, 343 s of hold in 177,420 s of viewing, no lost frame. **Failed** with 7 `P3.skip` |
+| `rolling-restart` | 3,903 s, 49% | Invalid. 41% out of budget, 102,497 of 2,236,173 frames unacknowledged, 5 `P1.content`, 3 `P1.read_back` and about 71,000 other violations |
+| `site-loss`, after the fix below | 1,745 s, about half | Invalid. 33% out of budget, 1,500 frames unacknowledged, about 31,000 violations. None was `P3.skip` or P1 |
+
+No earlier version ran under the same steal, so these runs do not show whether streaming made that case worse.
+
+## The seven skips
+
+All were one video part at the moment when an edge site was lost, and each was the part before a keyframe. The check of frame numbers found no frame missing.
+
+A keyframe's chunk can arrive before the message that ends the previous part. The Go viewer then advanced its position past that part, resumed after it, and never reported its end. It now advances only as far as the response has ended parts. The cause is from reading. The fix has no regression test, and only the invalid run after it.
+
+## The P1 violations
+
+The three `P1.read_back` were refused connections to nodes that were still restarting.
+
+The five `P1.content` are probably the load generator's. Its ledger forgets a frame's hash at the first acknowledgement, and a frame can be acknowledged in a backlog record and in a part. In one channel, a record was acknowledged for frames 798 to 817 and a part for 816 to 821. Two other parts were "acknowledged from frame 0", which is what a forgotten frame gives. The data was not kept, so this is not proven, and the ledger is not fixed.
