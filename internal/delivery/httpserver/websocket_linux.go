@@ -37,7 +37,7 @@ type webSocketProtocol struct {
 // newWebSocket returns nil unless request, whose header section starts header, may be upgraded.
 func newWebSocket(connection *connection, header []byte, request *Request) *webSocketProtocol {
 	var key, version, originHost []byte
-	hasCredentials := false
+	hasOrigin, hasCredentials := false, false
 	for line, rest, _ := cutLine(header); len(line) > 0; line, rest, _ = cutLine(rest) {
 		name, value, _ := bytes.Cut(line, []byte(":"))
 		switch value = bytes.TrimSpace(value); {
@@ -47,12 +47,14 @@ func newWebSocket(connection *connection, header []byte, request *Request) *webS
 			version = value
 		case equalsFold(name, "origin"):
 			_, originHost, _ = bytes.Cut(value, []byte("://"))
+			hasOrigin = true
 		case equalsFold(name, "cookie"), equalsFold(name, "authorization"):
 			hasCredentials = true
 		}
 	}
 	// CORS does not apply to WebSocket, so a page of another origin must not get what its user's credentials unlock at a proxy.
-	isForeign := hasCredentials && !bytes.EqualFold(originHost, request.Host)
+	// Browsers always send Origin (§4.1), so a request without it is not from a page.
+	isForeign := hasOrigin && hasCredentials && !bytes.EqualFold(originHost, request.Host)
 	if isForeign || len(key) == 0 || string(version) != "13" || string(request.Method) != http.MethodGet {
 		return nil
 	}
@@ -60,6 +62,8 @@ func newWebSocket(connection *connection, header []byte, request *Request) *webS
 	handshake := append(appendStatusLine(nil, http.StatusSwitchingProtocols), "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "...)
 	handshake = append(base64.StdEncoding.AppendEncode(handshake, digest[:]), "\r\n\r\n"...)
 	upgraded := &webSocketProtocol{stream: stream{connection: connection}, request: request.Clone(), handshake: handshake}
+	// No header follows the handshake, so nothing could name a content coding.
+	upgraded.request.AcceptsGzip = false
 	if upgraded.request.ConnectionValue = nil; len(request.Query) > 0 {
 		upgraded.startRequest()
 	}

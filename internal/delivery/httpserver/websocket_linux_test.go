@@ -86,6 +86,31 @@ func TestWebSocketClosesWithTheStatusOfAFailure(t *testing.T) {
 	assert.Equal(t, []byte{0x88, 2, 4404 >> 8, 4404 & 0xff}, frames)
 }
 
+// encodingExchange responds with the content coding that its request accepts.
+type encodingExchange struct {
+	Exchange
+	acceptsGzip bool
+}
+
+func (e *encodingExchange) Start(request *Request) {
+	e.acceptsGzip = request.AcceptsGzip
+	e.Exchange.Start(request)
+}
+
+func (e *encodingExchange) Poll(output *Output) {
+	output.Respond(http.StatusOK)
+	output.Write([]byte(map[bool]string{false: "identity", true: "gzip"}[e.acceptsGzip]))
+	output.Close()
+}
+
+func TestWebSocketBodyHasNoContentCoding(t *testing.T) {
+	server := startWrappedServer(t, Options{}, func(exchange Exchange) Exchange { return &encodingExchange{Exchange: exchange} })
+	_, reader, _ := requestUpgrade(t, server, "/stream?1", "Accept-Encoding: gzip\r\n")
+	frames, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	assert.Equal(t, "\x82\x08identity\x88\x02\x03\xe8", string(frames))
+}
+
 func TestWebSocketResetsAtAnInvalidQuery(t *testing.T) {
 	server := startTestServer(t, Options{})
 	for _, frame := range []string{"\x81\x82\x00\x00\x00\x001\n", "\x81\x041234", "\x01\x81\x00\x00\x00\x001", "\x81\xfe\xff\xff\x00\x00", "\x81\xff\x00\x00\x00\x00"} {
@@ -105,6 +130,8 @@ func TestWebSocketUpgradesOnlyWhatThePageMayRead(t *testing.T) {
 	}{
 		{"/stream?1", "Origin: https://b\r\n", http.StatusSwitchingProtocols},
 		{"/stream?1", "Origin: https://a\r\nCookie: c=1\r\n", http.StatusSwitchingProtocols},
+		{"/stream?1", "Authorization: Bearer t\r\n", http.StatusSwitchingProtocols},
+		{"/stream?1", "Origin:\r\nCookie: c=1\r\n", http.StatusOK},
 		{"/stream?1", "Origin: https://b\r\nCookie: c=1\r\n", http.StatusOK},
 		{"/stream?1", "Origin: null\r\nAuthorization: Basic YTpi\r\n", http.StatusOK},
 		{"/stream?1", "Sec-WebSocket-Version: 8\r\n", http.StatusOK},
