@@ -76,11 +76,11 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "\n%s, %s: %d nodes, %d channels, %.0f viewers at the peak, %d sessions, %.0f s\n\n",
 		r.Scenario, r.Payload, r.Load.Nodes, r.Load.Channels, r.Load.PeakViewers, r.Sessions, r.Seconds)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tdelay p50\tp99\thealthy p99\tout of budget\tbitrate\tfirst frame p99\tlongest audio gap")
+	fmt.Fprintln(table, "\tdelay p50\tp99\thealthy p99\tout of budget\tlate\tbitrate\tfirst frame p99\tlongest audio gap")
 	printRow := func(name string, figures checker.Figures) {
 		format := checker.FormatMilliseconds
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.2f%%\t%.1f%%\t%s\t%s\n", name, format(figures.Delay.P50), format(figures.Delay.P99), format(figures.HealthyDelay.P99),
-			100*figures.OutOfBudgetSeconds/max(figures.ViewerSeconds-figures.ExcludedSeconds, 1), 100*figures.BitrateShare,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.2f%%\t%.2f%%\t%.1f%%\t%s\t%s\n", name, format(figures.Delay.P50), format(figures.Delay.P99), format(figures.HealthyDelay.P99),
+			100*figures.OutOfBudgetSeconds/max(figures.ViewerSeconds-figures.ExcludedSeconds, 1), 100*figures.LateShare, 100*figures.BitrateShare,
 			format(figures.FirstFrame.P99), format(figures.AudioGap.Max))
 	}
 	printRow("all", r.Figures)

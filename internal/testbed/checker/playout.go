@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -293,6 +294,9 @@ func (s *session) takeSamples(until time.Duration) {
 			}
 			if defect == countExcludedSamples {
 				return
+			}
+			if delay > cmp.Or(group.Budget, delayBudget).Milliseconds() {
+				tally.Counts[countLateSamples]++
 			}
 			if tally.Histograms[measureDelay].Add(delay); defect == countRefusedSamples {
 				return

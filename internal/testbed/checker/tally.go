@@ -27,6 +27,7 @@ const (
 	countParts
 	countBytes
 	countRefusedSamples
+	countLateSamples
 	counterCount
 )
 
@@ -113,6 +114,9 @@ type Figures struct {
 	SwitchesPerMinute Distribution `json:"switches_per_minute"`
 	BitrateShare      float64      `json:"bitrate_share"`
 	OutOfBudgetShare  float64      `json:"out_of_budget_share"`
+	// LateShare and LateSeconds count the samples over their channel's own budget.
+	LateShare   float64 `json:"late_share"`
+	LateSeconds float64 `json:"late_seconds"`
 
 	ViewerSeconds      float64 `json:"viewer_seconds"`
 	ExcludedSeconds    float64 `json:"excluded_seconds"`
@@ -144,6 +148,8 @@ func (t *Tally) Summarize() Figures {
 		SwitchesPerMinute: histograms[measureSwitchRate].Summarize(),
 		BitrateShare:      float64(counts[countDeliveredKbps]) / float64(max(counts[countFeasibleKbps], 1)),
 		OutOfBudgetShare:  float64(outOfBudgetCount) / float64(max(counts[countSamples]-counts[countExcludedSamples], 1)),
+		LateShare:         float64(counts[countLateSamples]) / float64(max(counts[countSamples]-counts[countExcludedSamples], 1)),
+		LateSeconds:       toSeconds(counts[countLateSamples]),
 
 		ViewerSeconds: toSeconds(counts[countSamples]), ExcludedSeconds: toSeconds(counts[countExcludedSamples]),
 		OutOfBudgetSeconds: toSeconds(outOfBudgetCount),

@@ -30,6 +30,10 @@ type Audience struct {
 func (s *Scenario) NewAudience(cohortIndex int) *Audience {
 	a := &Audience{scenario: s, cohortIndex: cohortIndex, cohort: &s.Viewers[cohortIndex], allChannels: s.ListChannels()}
 	a.channels = slices.DeleteFunc(slices.Clone(a.allChannels), func(channel Channel) bool { return !channel.IsInGroups(a.cohort.Channels) })
+	if a.cohort.Popularity.Shuffle {
+		// Faults draw from index 0 of their stream. All cohorts of the same channels get one order.
+		s.NewRandom(streamFaults, 1).Shuffle(len(a.channels), func(i, j int) { a.channels[i], a.channels[j] = a.channels[j], a.channels[i] })
+	}
 	total := 0.0
 	for rank := range a.channels {
 		total += a.cohort.Popularity.getWeight(rank, len(a.channels))
@@ -220,7 +224,7 @@ func (v *Viewer) drawChannel() (channel Channel, popularity string, isLive bool)
 	const maxAttempts = 100
 	audience, shift := v.audience, 0
 	if every := audience.cohort.Popularity.ShiftEvery; every > 0 {
-		shift = int(v.next / every)
+		shift = int(v.next/every) * max(audience.cohort.Popularity.ShiftBy, 1)
 	}
 	channelCount := len(audience.channels)
 	for range maxAttempts {

@@ -192,8 +192,11 @@ type Popularity struct {
 	// Exponent applies to zipf, and Sigma to lognormal.
 	Exponent float64 `json:"exponent"`
 	Sigma    float64 `json:"sigma"`
-	// Every ShiftEvery, each rank passes to the next channel.
+	// Shuffle ranks the channels in an order that the seed decides, in place of the order of their groups.
+	Shuffle bool `json:"shuffle,omitempty"`
+	// Every ShiftEvery, each rank passes on by ShiftBy channels, or by one if that is 0.
 	ShiftEvery time.Duration `json:"shift_every"`
+	ShiftBy    int           `json:"shift_by,omitempty"`
 }
 
 // ViewerAction is what viewers do at a ViewerEvent.

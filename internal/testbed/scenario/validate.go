@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -214,6 +215,7 @@ func (s *Scenario) validateCohort(v validator, cohort Cohort) {
 	requireRange(v, "popularity.exponent", cohort.Popularity.Exponent, 0, 10)
 	requireRange(v, "popularity.sigma", cohort.Popularity.Sigma, 0, 10)
 	requireAtLeast(v, "popularity.shift_every", cohort.Popularity.ShiftEvery, 0)
+	requireRange(v, "popularity.shift_by", cohort.Popularity.ShiftBy, 0, math.MaxInt32)
 	requireRange(v, "stall_share", cohort.StallShare, 0, 1)
 	requireAtLeast(v, "stall_for", cohort.StallFor, 0)
 	requireRange(v, "vanish_share", cohort.VanishShare, 0, 1)
