@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -70,6 +71,16 @@ func openLastMile(t *testing.T, running *launcher.Cluster, id, site string, cond
 	return "http://" + forward.Address
 }
 
+// browserSlots limits the parallel tests that play media in a browser to one for every 4 cores.
+var browserSlots = make(chan struct{}, max(runtime.NumCPU()/4, 1))
+
+// runInBrowserSlot is t.Parallel for a test that plays media in a browser.
+func runInBrowserSlot(t *testing.T) {
+	t.Parallel()
+	browserSlots <- struct{}{}
+	t.Cleanup(func() { <-browserSlots })
+}
+
 // browser is one tab of headless Chromium.
 type browser struct {
 	t   *testing.T
@@ -93,6 +104,12 @@ func startBrowserWithScript(t *testing.T, script string, extraOptions ...chromed
 		chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.Flag("mute-audio", false),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	// Without /dev/shm, Chromium shares its pictures through files on the disk.
+	options = append(options, chromedp.Flag("disable-dev-shm-usage", false))
+	if *screenshotDirectory == "" {
+		// A quarter of the pixels halves the CPU time of software compositing.
+		options = append(options, chromedp.Flag("force-device-scale-factor", "0.5"))
+	}
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)

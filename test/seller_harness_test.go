@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
@@ -176,16 +177,32 @@ func startUplink(t *testing.T, channel sellerChannel, uplink *emulator.LastMile)
 	return []chromedp.ExecAllocatorOption{chromedp.ProxyServer(proxy.URL), chromedp.Flag("proxy-bypass-list", "<-loopback>")}
 }
 
-// listPacketTimes returns the decode time in seconds of each packet of a recording's stream, which is "a" or "v".
-func listPacketTimes(t *testing.T, recording, stream string) (times []float64) {
+// listPackets returns the decode time in seconds and the size of each packet of a recording's stream, which is "a" or "v".
+func listPackets(t *testing.T, recording, stream string) (times []float64, sizes []int) {
 	var timeBase float64
 	for line := range strings.Lines(runFFmpeg(t, "-copyts", "-i", recording, "-map", "0:"+stream, "-c", "copy", "-f", "framecrc", "-")) {
-		var decodeTime float64
-		if _, err := fmt.Sscanf(line, "0, %f,", &decodeTime); err == nil {
-			times = append(times, decodeTime/timeBase)
+		var decodeTime, presentationTime, duration, size int
+		if _, err := fmt.Sscanf(line, "0, %d, %d, %d, %d,", &decodeTime, &presentationTime, &duration, &size); err == nil {
+			times, sizes = append(times, float64(decodeTime)/timeBase), append(sizes, size)
 		} else {
 			_, _ = fmt.Sscanf(line, "#tb 0: 1/%f", &timeBase) // Other comments do not match.
 		}
+	}
+	return times, sizes
+}
+
+// checkRecordedAudio requires sound without a gap that has each of the page's writtenCount frames once, and returns their times.
+// A browser that lacks CPU skips captured audio, and the origin fills that time with silence, which the page has not counted.
+func checkRecordedAudio(t *testing.T, recording string, writtenCount int) []float64 {
+	t.Helper()
+	times, sizes := listPackets(t, recording, "a")
+	audibleCount := len(slices.DeleteFunc(sizes, func(size int) bool { return size <= len(bitstream.EncodeSilence(2)) }))
+	t.Logf("audio frames: %d written, %d recorded, %d of them audible", writtenCount, len(times), audibleCount)
+	assert.GreaterOrEqual(t, len(times), writtenCount, "audio frames in the recording")
+	assert.LessOrEqual(t, audibleCount, writtenCount, "audible frames in the recording")
+	checkTarget(t, "silence that the origin has added", float64(len(times)-writtenCount)*1024/48, 0)
+	for index := 1; index < len(times); index++ {
+		require.InDelta(t, 1024.0/48000, times[index]-times[index-1], 0.0001, "interval before audio frame %d", index)
 	}
 	return times
 }

@@ -52,12 +52,9 @@ func startSellerShow(t *testing.T, settings map[string]any, uplink *emulator.Las
 func (s sellerShow) endAndCheckRecording(t *testing.T) {
 	stats := s.host.endShow()
 	pictureCount, recording := len(s.host.listPictures()), downloadRecording(t, s.running, "show", "")
-	assert.Len(t, listPacketTimes(t, recording, "v"), pictureCount, "pictures in the recording")
-	audioTimes := listPacketTimes(t, recording, "a")
-	assert.Equal(t, stats.WrittenFrames-pictureCount, len(audioTimes), "audio frames in the recording")
-	for index := 1; index < len(audioTimes); index++ {
-		require.InDelta(t, 1024.0/48000, audioTimes[index]-audioTimes[index-1], 0.0001, "interval before audio frame %d", index)
-	}
+	pictureTimes, _ := listPackets(t, recording, "v")
+	assert.Len(t, pictureTimes, pictureCount, "pictures in the recording")
+	checkRecordedAudio(t, recording, stats.WrittenFrames-pictureCount)
 	decodeFrames(t, recording)
 }
 

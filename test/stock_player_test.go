@@ -105,7 +105,7 @@ func TestStockPlayersShowTheHost(t *testing.T) {
 		playlistURL := running.InSite("west-1")[0].HTTPURL + "/live/" + channel.ID + "/index.m3u8"
 		for _, name := range []string{playerHLSJS, playerShaka, playerVideoJS, playerNative, "gohlslib"} {
 			t.Run(channel.ID+"/"+name, func(t *testing.T) {
-				t.Parallel()
+				runInBrowserSlot(t)
 				assert.NotContains(t, waitForBody(t, playlistURL), "slate")
 				var readPlayback func() playback
 				if name == "gohlslib" {

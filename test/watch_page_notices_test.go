@@ -13,7 +13,7 @@ import (
 )
 
 func TestWatchPageNamesTheCauseOfMissingVideo(t *testing.T) {
-	t.Parallel()
+	runInBrowserSlot(t)
 	running, channel := startSingleSite(t)
 	show := startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = nil })
 	var tabs []*browser
@@ -31,7 +31,7 @@ func TestWatchPageNamesTheCauseOfMissingVideo(t *testing.T) {
 }
 
 func TestWatchPageOfAnUnknownChannel(t *testing.T) {
-	t.Parallel()
+	runInBrowserSlot(t)
 	running, _ := startSingleSite(t)
 	tab, name := startBrowser(t), strings.Repeat("w", 63)
 	tab.run(chromedp.EmulateViewport(360, 740), chromedp.Navigate(running.InSite("west-1")[0].HTTPURL+"/watch/"+name+"/?protocol=push"))
@@ -52,7 +52,7 @@ func TestWatchPageOfAnUnknownChannel(t *testing.T) {
 }
 
 func TestHLSJSPageResumesFromAnotherSite(t *testing.T) {
-	t.Parallel()
+	runInBrowserSlot(t)
 	running := startCluster(t, launcher.Options{})
 	startHost(t, running, createChannel(t, running, "show", "east"), useLowBitrates)
 	tab := startBrowser(t)

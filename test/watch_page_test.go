@@ -62,7 +62,7 @@ func TestWatchPage(t *testing.T) {
 
 	for id, query := range map[string]string{"hlsjs": "player=hls.js", "hls": "protocol=hls"} {
 		t.Run("follows the show with "+query, func(t *testing.T) {
-			t.Parallel()
+			runInBrowserSlot(t)
 			channel, tab := createChannel(t, running, id, "east"), startBrowser(t)
 			tab.run(chromedp.Navigate(edgeURL + "/watch/" + id + "?" + query))
 			tab.waitForText("#state-badge", "Offline")
@@ -90,7 +90,7 @@ func TestWatchPage(t *testing.T) {
 	}
 
 	t.Run("plays a channel without audio over LL-HLS", func(t *testing.T) {
-		t.Parallel()
+		runInBrowserSlot(t)
 		startHost(t, running, createChannel(t, running, "silent", "east"), func(options *host.Options) {
 			useLowBitrates(options)
 			options.Source.AudioBitrate = 0
@@ -102,7 +102,7 @@ func TestWatchPage(t *testing.T) {
 	})
 
 	t.Run("keeps audio while video does not decode", func(t *testing.T) {
-		t.Parallel()
+		runInBrowserSlot(t)
 		startHost(t, running, createChannel(t, running, "corrupt", "east"), useLowBitrates)
 		tab := startBrowser(t)
 		tab.run(chromedp.Navigate(edgeURL + "/watch/corrupt"))
@@ -129,7 +129,7 @@ func TestWatchPage(t *testing.T) {
 	})
 
 	t.Run("works behind nginx with a path prefix", func(t *testing.T) {
-		t.Parallel()
+		runInBrowserSlot(t)
 		baseURL, tab := startNginx(t, edgeURL), startBrowser(t)
 		for _, id := range []string{"proxied", "other"} {
 			startHost(t, running, createChannel(t, running, id, "east"), useLowBitrates)
@@ -152,7 +152,7 @@ func TestWatchPage(t *testing.T) {
 }
 
 func TestViewerWhoWaitedForTheShowPlaysFromItsOwnSite(t *testing.T) {
-	t.Parallel()
+	runInBrowserSlot(t)
 	running := startCluster(t, launcher.Options{})
 	channel, tab := createChannel(t, running, "show", "east"), startBrowser(t)
 	edgeURL := running.InSite("west-1")[0].HTTPURL

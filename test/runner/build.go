@@ -25,7 +25,12 @@ var (
 	endToEndPattern = regexp.MustCompile(`/livedge/test(/audit)?$`)
 	// singleThreadedPattern matches packages that start no goroutine, so the race detector would only slow them.
 	singleThreadedPattern = regexp.MustCompile(`/testbed/simulation$`)
-	testNamePattern       = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\w*$`)
+	// diskPattern matches the packages that test the file system's behaviour.
+	diskPattern         = regexp.MustCompile(`/storage/store$`)
+	testNamePattern     = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\w*$`)
+	testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w*)\(`)
+	// browserSourcePattern matches the test files that drive Chromium.
+	browserSourcePattern = regexp.MustCompile(`chromedp|Browser\(|startSeller|Console\(`)
 )
 
 // job is one process that runs some tests of a package.
@@ -33,6 +38,7 @@ type job struct {
 	importPath, directory, binary string
 	testNames                     []string
 	environment                   []string
+	usesBrowser                   bool
 }
 
 // buildJobs compiles the tests into buildDirectory, and returns their shards with the end-to-end tests first.
@@ -57,6 +63,10 @@ func buildJobs(ctx context.Context, settings options, buildDirectory string) ([]
 	for index, line := range lines {
 		whole := job{binary: filepath.Join(buildDirectory, fmt.Sprintf("%d.test", index)), environment: []string{"LIVEDGE_TEST_BINARY=" + product}}
 		whole.importPath, whole.directory, _ = strings.Cut(strings.TrimSpace(line), " ")
+		if !diskPattern.MatchString(whole.importPath) {
+			// On a shared disk, a node's flush waits for the writes of the compiler and of other jobs.
+			whole.environment = append(whole.environment, "TMPDIR=/dev/shm")
+		}
 		group.Go(func() (err error) {
 			jobsByPackage[index], err = buildShards(ctx, settings, whole)
 			return err
@@ -89,11 +99,40 @@ func buildShards(ctx context.Context, settings options, whole job) ([]job, error
 	if endToEndPattern.MatchString(whole.importPath) {
 		shardSize = testsPerEndToEndShard
 	}
+	browserTests, err := findBrowserTests(whole.directory)
+	if err != nil {
+		return nil, err
+	}
 	var shards []job
-	for _, whole.testNames = range splitEvenly(names, (len(names)+shardSize-1)/shardSize) {
-		shards = append(shards, whole)
+	for _, whole.usesBrowser = range []bool{false, true} {
+		selected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return browserTests[name] != whole.usesBrowser })
+		if whole.usesBrowser {
+			shardSize = 1
+		}
+		for _, whole.testNames = range splitEvenly(selected, (len(selected)+shardSize-1)/shardSize) {
+			shards = append(shards, whole)
+		}
 	}
 	return shards, nil
+}
+
+// findBrowserTests returns the names of the tests in directory whose files match browserSourcePattern.
+func findBrowserTests(directory string) (map[string]bool, error) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*_test.go"))
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]bool{}
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, match := range testFunctionPattern.FindAllSubmatch(source, -1) {
+			names[string(match[1])] = browserSourcePattern.Match(source)
+		}
+	}
+	return names, nil
 }
 
 // splitEvenly divides elements into groupCount consecutive groups whose lengths differ by at most 1.

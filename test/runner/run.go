@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,9 +34,6 @@ func listCores() ([]string, error) {
 
 // runJobs starts jobs in order, each on the next free element of coreGroups. It returns an error for each job that failed.
 func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, settings options) error {
-	if len(jobs) == 0 {
-		return errors.New("no test matches")
-	}
 	queue := make(chan job, len(jobs))
 	for _, queued := range jobs {
 		queue <- queued
@@ -52,7 +50,7 @@ func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, settings op
 				mutex.Lock()
 				result := "ok  "
 				if err != nil {
-					result, failures = "FAIL", append(failures, fmt.Errorf("FAIL %s: %w", next, err))
+					result, failures = "FAIL", append(failures, fmt.Errorf("FAIL %s: %w%s", next, err, summarizeFailure(output)))
 				}
 				if err != nil || settings.isVerbose {
 					fmt.Printf("%s", output)
@@ -64,6 +62,18 @@ func runJobs(ctx context.Context, jobs []job, coreGroups [][]string, settings op
 	}
 	workers.Wait()
 	return errors.Join(failures...)
+}
+
+// failureLinePattern matches the lines of a test's output that name a failure.
+var failureLinePattern = regexp.MustCompile(`(?m)^\s*(--- FAIL|Error:|Messages:|expected:|actual  :|panic:|WARNING: DATA RACE|\S+: condition does not hold).{0,160}`)
+
+// summarizeFailure returns the first lines of output that name a failure, each after a newline, so that the end of a log has the causes.
+func summarizeFailure(output []byte) (summary string) {
+	const maxLineCount = 8
+	for _, line := range failureLinePattern.FindAll(output, maxLineCount) {
+		summary += "\n    " + strings.Join(strings.Fields(string(line)), " ")
+	}
+	return summary
 }
 
 func (j job) run(ctx context.Context, cores []string, settings options) ([]byte, error) {
@@ -81,5 +91,8 @@ func (j job) run(ctx context.Context, cores []string, settings options) ([]byte,
 }
 
 func (j job) String() string {
+	if len(j.testNames) == 1 {
+		return j.importPath + " " + j.testNames[0]
+	}
 	return fmt.Sprintf("%s %s and %d more", j.importPath, j.testNames[0], len(j.testNames)-1)
 }

@@ -21,14 +21,14 @@ func TestShardsHaveEveryTestOnce(t *testing.T) {
 func TestOneFailedJobFailsTheRunAndTheOthersStillRun(t *testing.T) {
 	directory := t.TempDir()
 	script := filepath.Join(directory, "example.test")
-	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\necho >>calls\nexit $STATUS\n"), 0o700))
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\necho >>calls\necho log line\necho '  --- FAIL: TestA'\nexit $STATUS\n"), 0o700))
 	cores, err := listCores()
 	require.NoError(t, err)
 	err = runJobs(t.Context(), []job{
 		{importPath: "failing", directory: directory, binary: script, testNames: []string{"TestA"}, environment: []string{"STATUS=1"}},
 		{importPath: "passing", directory: directory, binary: script, testNames: []string{"TestB"}, environment: []string{"STATUS=0"}},
 	}, [][]string{cores}, options{})
-	require.EqualError(t, err, "FAIL failing TestA and 0 more: exit status 1")
+	require.EqualError(t, err, "FAIL failing TestA: exit status 1\n    --- FAIL: TestA")
 	calls, err := os.ReadFile(filepath.Join(directory, "calls"))
 	require.NoError(t, err)
 	require.Equal(t, "\n\n", string(calls))
