@@ -68,7 +68,7 @@ A second, playing element would also save the decoder's start, but doubles the d
 
 ## Beside WebRTC
 
-[docs/players.md](../docs/players.md#beside-webrtc) has the last run. An earlier one had the player's own ladder, and whole parts for `saved`. The figures are the delay at p50 and p99, and the time in freezes.
+[docs/players.md](../docs/reference/players.md#beside-webrtc) has the last run. An earlier one had the player's own ladder, and whole parts for `saved`. The figures are the delay at p50 and p99, and the time in freezes.
 
 | Loss | WebRTC | `immediate` | `saved`, whole parts |
 |--:|---|---|---|

@@ -7,7 +7,7 @@ Each part had its own message and read, and a node permitted `max(1000, 10 × st
 
 ## Decision
 
-[Ranges](../docs/replication.md#bulk-repair) accelerate the existing repair, and decide nothing. Only a single copy from the source of a round shows that it lacks a slot, so the arguments for sealed streams, former replicas and lost slots are unchanged. The same single copies serve tentative records and earlier releases.
+[Ranges](../docs/reference/replication.md#bulk-repair) accelerate the existing repair, and decide nothing. Only a single copy from the source of a round shows that it lacks a slot, so the arguments for sealed streams, former replicas and lost slots are unchanged. The same single copies serve tentative records and earlier releases.
 
 | Option, rejected by reasoning | Why not |
 |---|---|

@@ -6,7 +6,7 @@ The TCP link had nine congestion detectors, five kinds of connection and 145 con
 path that had grown from 16 to 68 ms, 4 of 4 runs never carried video again. The fault lay between our controller and the kernel's BBR, where
 no simulation could see it. Under a cap with 3% loss, video got 5 to 27% of the cap. Replication and distribution each spent the whole rate.
 
-The aim was one state machine without I/O that owns every byte of a link. [links.md](../docs/links.md) describes the result.
+The aim was one state machine without I/O that owns every byte of a link. [links.md](../docs/reference/links.md) describes the result.
 
 ## Why no library
 

@@ -89,7 +89,7 @@ The waterfall follows the oldest sample of a video part. Hops are means from the
 | Edge queue, last mile and player's buffer together | | 323 | The median delay less the hops above |
 | Capture to playout | 405 | 745 at p50, 825 at p99 | |
 
-Up to the edge, the pipeline is 37 ms above its floor. Most of the rest is the player's buffer, whose target is at least 720 ms from capture ([players.md](../docs/players.md)).
+Up to the edge, the pipeline is 37 ms above its floor. Most of the rest is the player's buffer, whose target is at least 720 ms from capture ([players.md](../docs/reference/players.md)).
 
 ## Bursts of joins
 

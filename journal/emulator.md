@@ -17,7 +17,7 @@ One machine has to stand in for six regions without root, for up to 1,000 proces
 
 ## How far the model is from real TCP
 
-The same benchmark in both modes ([figures](../docs/links.md#measurements)) agrees on steady loss and on the time to
+The same benchmark in both modes ([figures](../docs/reference/links.md#measurements)) agrees on steady loss and on the time to
 recover. The model is too favourable in two places, and both hid real problems until packet mode existed:
 
 - At the onset of a cap, pings wait in the model and are lost in reality. The controller got no feedback at all.

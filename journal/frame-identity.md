@@ -6,7 +6,7 @@ A design review by a model traced 23 of this journal's 44 losses to one cause: t
 
 ## Decision
 
-The publisher fixes each frame's number, decode time, capture time and discontinuity number. The origin adds one offset and has one question: is the frame before the end of the timeline? If not, an entry names it in a part. Otherwise a later entry names it in a backlog record. [docs/protocols.md](../docs/protocols.md#media) and [docs/storage.md](../docs/storage.md#payloads) have the formats.
+The publisher fixes each frame's number, decode time, capture time and discontinuity number. The origin adds one offset and has one question: is the frame before the end of the timeline? If not, an entry names it in a part. Otherwise a later entry names it in a backlog record. [docs/protocols.md](../docs/protocols.md#media) and [docs/storage.md](../docs/reference/storage.md#payloads) have the formats.
 
 ## Options
 

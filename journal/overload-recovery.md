@@ -20,7 +20,7 @@ starts for a channel and no acknowledged frame lost. At 120%, every channel keep
 
 ## Design
 
-[docs/replication.md](../docs/replication.md#overload) has the rules. They are all in the replication machine, so the simulation runs the real ones.
+[docs/replication.md](../docs/reference/replication.md#overload) has the rules. They are all in the replication machine, so the simulation runs the real ones.
 
 No constant states the speed of a machine. The node divides its CPU time by the parts that it handles, which gives both the spare rate and the cost of a further origin.
 

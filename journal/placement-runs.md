@@ -28,7 +28,7 @@ livedge bench scenarios/scarce-edge.yaml --cluster DIR --scale-channels 0.05 --s
 
 The controller's runs at 60 and 100 Mbit/s pass. At 40 Mbit/s one link congested, and three viewers were without video for longer than P4 allows. Four more runs at 40 Mbit/s, with seeds 1 to 4 on fresh clusters on a 32-core machine, pass with no out-of-budget time. Every run of a fixed strategy violates P5.
 
-**2,000 channels** ran on [seven machines](../docs/scenarios.md#several-machines): one of 8 cores for each region with its hosts, and one of 5 cores for each site with its viewers. A `tc` token bucket with a 200 ms queue limited what each site received from the regions. To fit those machines, the file had `--scale-viewers 0.5`, `warmup: 20s`, `send_interval: 100ms` and `audio_sample_rate: 32000`. The controller's run at 70 Mbit/s is from a second start of the cluster.
+**2,000 channels** ran on [seven machines](../docs/reference/scenarios.md#several-machines): one of 8 cores for each region with its hosts, and one of 5 cores for each site with its viewers. A `tc` token bucket with a 200 ms queue limited what each site received from the regions. To fit those machines, the file had `--scale-viewers 0.5`, `warmup: 20s`, `send_interval: 100ms` and `audio_sample_rate: 32000`. The controller's run at 70 Mbit/s is from a second start of the cluster.
 
 Every run with 2,000 channels violates P5, the controller's too, with 1.2% and 4.4% of viewing out of budget. Its regional machines were 60 to 70% busy, and the controller's losses come in the seconds in which parts reach the relays late. At 45 Mbit/s no link congested. At 70 Mbit/s, the backlog after such a stall congested them.
 
@@ -44,7 +44,7 @@ Every run with 2,000 channels violates P5, the controller's too, with 1.2% and 4
 | All, without the reserve | 58 | 243 |
 | All | 0 | 251 |
 
-Rendition caps with the entry rule remove the out-of-budget time, and steering adds 55% to the bitrate. Cuts gain little, since [they differ by about 2 ms](../docs/distribution.md). When edge CPU is the limit, all-regional is already the best placement and the controller only matches it.
+Rendition caps with the entry rule remove the out-of-budget time, and steering adds 55% to the bitrate. Cuts gain little, since [they differ by about 2 ms](../docs/reference/distribution.md). When edge CPU is the limit, all-regional is already the best placement and the controller only matches it.
 
 ## Degrading and flapping links
 

@@ -25,7 +25,7 @@ CBC 2.10.8, run to a proven gap of 0.1%, so a negative difference is possible. E
 | flat | -0.025% | 0.022% | 297 s |
 | all-limits | -0.019% | 0.035% | 133 s |
 
-About half of the time in [docs/placement.md](../docs/placement.md#measured) goes into evaluating the options, not into solving.
+About half of the time in [docs/placement.md](../docs/reference/placement.md#measured) goes into evaluating the options, not into solving.
 
 ## Small instances were the hard ones
 

@@ -42,7 +42,7 @@ The whole range left the affected viewers at a p99 of 855 ms in seconds 5 to 10 
 
 Out of budget here means a stall, missing video or 1.5 s.
 
-**Mobile viewers cannot have 800 ms for free.** Their bandwidth changes by a factor with a log deviation of 0.61, and only the buffer covers a step down. [docs/players.md](../docs/players.md#playout-target) has the curve: a median of 859 ms more than triples the time without video. Keeping the reserve only below 2 or 1.5 times the present bitrate left the median at 1,378 and 1,375 ms, at 0.43% and 0.56% against 0.40%. Forgetting a constraint after 3 s instead of 20 s cost nothing there. I did not adopt it, because the same state sets the hedge timeout on audio-only and I had not tested that. So the reserve is the one state that outlasts 5 s.
+**Mobile viewers cannot have 800 ms for free.** Their bandwidth changes by a factor with a log deviation of 0.61, and only the buffer covers a step down. [docs/players.md](../docs/reference/players.md#playout-target) has the curve: a median of 859 ms more than triples the time without video. Keeping the reserve only below 2 or 1.5 times the present bitrate left the median at 1,378 and 1,375 ms, at 0.43% and 0.56% against 0.40%. Forgetting a constraint after 3 s instead of 20 s cost nothing there. I did not adopt it, because the same state sets the hedge timeout on audio-only and I had not tested that. So the reserve is the one state that outlasts 5 s.
 
 **A narrow dead band failed in Chromium.** With 15 ms it started over 20 catch-ups a minute on a healthy link and showed 1,751 and 1,763 of 1,800 frames. With 50 ms it started 3 and showed 1,799. So browsers keep 50 ms, and play up to 35 ms later than the Go viewer for that reason.
 

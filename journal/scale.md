@@ -126,7 +126,7 @@ TMPDIR=/dev/shm livedge bench scenarios/thousand-nodes.yaml --result result.json
 scenarios/tools/summarize_roles.py result.json
 ```
 
-This runs 6 regions, 40 sites and 2,000 channels at reduced payload: 2% of the bitrate, 15 fps, real part rates, and hosts that send every 200 ms. It has only 120 viewers. Above 125 nodes the [emulator is coarser](../docs/emulator.md#large-clusters), which adds delay.
+This runs 6 regions, 40 sites and 2,000 channels at reduced payload: 2% of the bitrate, 15 fps, real part rates, and hosts that send every 200 ms. It has only 120 viewers. Above 125 nodes the [emulator is coarser](../docs/reference/emulator.md#large-clusters), which adds delay.
 
 On an otherwise idle 32-core AMD EPYC virtual machine, **two of three runs with 999 nodes pass**. The third lost no frame but broke P3 to P5, while the hypervisor withheld about 2 cores on average. The run needs the whole machine: beside other jobs it has failed every time. The table has the two passing runs, and one run of each smaller size with the same load.
 

@@ -1,5 +1,5 @@
 # recovery-partition with little spare CPU. Viewers are within budget 30 s after the fault.
-# cpu_cores makes the steady load about 95% on the machine of docs/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
+# cpu_cores makes the steady load about 95% on the machine of docs/reference/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
 seed: 1
 duration: 120s
 read_back_share: 0.01

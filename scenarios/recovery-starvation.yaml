@@ -1,5 +1,5 @@
 # Every regional node gets a fifth of the CPU time that it needs for 60 s. Viewers are within budget 10 s later.
-# cpu_cores makes the steady load about 75% on the machine of docs/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
+# cpu_cores makes the steady load about 75% on the machine of docs/reference/replication.md. Elsewhere, scale it by tiers.regional.cpu_cores.
 seed: 1
 duration: 110s
 read_back_share: 0.01

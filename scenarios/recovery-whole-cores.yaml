@@ -1,4 +1,4 @@
-# recovery-partition on nodes with one core each. The channels take 70% of it on the machine of docs/replication.md.
+# recovery-partition on nodes with one core each. The channels take 70% of it on the machine of docs/reference/replication.md.
 seed: 1
 duration: 110s
 read_back_share: 0.01

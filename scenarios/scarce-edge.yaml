@@ -1,6 +1,6 @@
 # Four edge sites whose backhaul cannot carry every channel that is watched there.
 # Run it with --strategy all-edge, all-regional and most-popular-first to compare.
-# The full size needs more than 32 cores. docs/placement.md has the sizes that were run.
+# The full size needs more than 32 cores. docs/reference/placement.md has the sizes that were run.
 seed: 1
 warmup: 8s
 duration: 90s

@@ -1,5 +1,5 @@
 # Sobel Market's regions, sites and channels for "livedge simulate --draw-faults --seed N".
-# Video and the audience are reduced, so that a run fits in memory. docs/simulation.md
+# Video and the audience are reduced, so that a run fits in memory. docs/reference/simulation.md
 # has the scale factors for all viewers of fewer channels.
 seed: 1
 warmup: 4s

@@ -1,5 +1,5 @@
 # Sobel Market's full load: 2,000 channels and 1.5 million viewers on 999 nodes.
-# It needs many machines, or the --scale flags (docs/scenarios.md).
+# It needs many machines, or the --scale flags (docs/reference/scenarios.md).
 #
 #   0 s   viewers arrive, and then switch channels 25,000 times a second
 #  75 s   one channel goes from no viewers to 500,000

@@ -18,7 +18,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
-// TestBackupOfARunningClusterRestores follows docs/operations.md.
+// TestBackupOfARunningClusterRestores follows docs/reference/backup.md.
 func TestBackupOfARunningClusterRestores(t *testing.T) {
 	t.Parallel()
 	stateDirectory, backupDirectory := t.TempDir(), t.TempDir()

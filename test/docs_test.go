@@ -28,7 +28,7 @@ func listAnchors(t *testing.T, path string) (anchors []string) {
 }
 
 func TestLinksInDocumentsResolve(t *testing.T) {
-	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/*/*.md"} {
+	for _, pattern := range []string{"../*.md", "../*/*.md", "../docs/*/*.md", "../journal/*/*.md"} {
 		pages, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages)

@@ -145,7 +145,7 @@ func openMediaMTXPage(t *testing.T, lastMile emulator.Conditions) *browser {
 	return tab
 }
 
-// TestCompareWithWebRTC reports the figures of docs/players.md.
+// TestCompareWithWebRTC reports the figures of docs/reference/players.md.
 func TestCompareWithWebRTC(t *testing.T) {
 	if _, err := exec.LookPath("mediamtx"); err != nil || !*measure {
 		t.Skip("the comparison needs -measure and mediamtx")

@@ -35,7 +35,7 @@ func init() {
 		Short: "Run a scenario and check every promise",
 		Long: `Start the scenario's cluster, or use a running one, drive its load and faults, and
 check what every client sent and received. The exit status is 0 only if the run is
-valid and every promise and threshold holds. docs/scenarios.md describes the file.`,
+valid and every promise and threshold holds. docs/reference/scenarios.md describes the file.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runBench(command, arguments[0], options, flags)

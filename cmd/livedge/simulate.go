@@ -18,7 +18,7 @@ func init() {
 		Long: `Run the links, replication, distribution and admission of a scenario's cluster in
 virtual time, with models of its machines, hosts and viewers. The same seed gives
 the same result. The exit status is 0 only if every invariant holds.
-docs/simulation.md lists the invariants and the models.`,
+docs/reference/simulation.md lists the invariants and the models.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			s, err := scenario.Load(arguments[0], func(s *scenario.Scenario) { overrideScenario(s, overrides, command.Flags()) })

@@ -9,7 +9,7 @@
 
 The second is within the fault model, and only c has those entries. An answer from a and b would record a bid twice, or give a recording without acknowledged frames. An earlier version answered after 20 s of silence, which is how [a rolling reboot lost parts](loss-1-rolling-reboot.md).
 
-**Fix.** a and b rule out the second history in advance. Once c counts as lost, each promises to save nothing more with c, and [deposits its state](../../docs/replication.md#while-a-replica-is-lost) with the other. The deposit replaces c's answer in one catch-up. In a sealed stream, a replica that was repaired after the seal stands in for c.
+**Fix.** a and b rule out the second history in advance. Once c counts as lost, each promises to save nothing more with c, and [deposits its state](../../docs/reference/replication.md#while-a-replica-is-lost) with the other. The deposit replaces c's answer in one catch-up. In a sealed stream, a replica that was repaired after the seal stands in for c.
 
 The restarted replica first increases the set's version in the registry. That fails if it had ended the exclusion without its partner, or if an earlier process of it had fenced the stream with c and a generation has started. A fence in turn starts a generation only in the version in which it was confirmed.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A start trusts the table of a sealed segment that has its full size. Only a read checks a part, and nothing reads stored parts in the background.
 
-**Fix.** A [scrub](../../docs/storage.md#scrub) reads every part that the node would serve, and no stream is `healthy` before its first pass ends. It takes the locations from memory, since a table that is rebuilt omits the damaged frames. An ordinary read confirms each suspect, so an expiry, a compaction or a lack of file descriptors never discards a copy.
+**Fix.** A [scrub](../../docs/reference/storage.md#scrub) reads every part that the node would serve, and no stream is `healthy` before its first pass ends. It takes the locations from memory, since a table that is rebuilt omits the damaged frames. An ordinary read confirms each suspect, so an expiry, a compaction or a lack of file descriptors never discards a copy.
 
 Its pause is a multiple of the last read's duration, and of the wait of the oldest live write. That needs no setting for the disk's speed. Verifying before `/readyz` was rejected: each restart would leave the channels without a third vote for minutes.
 

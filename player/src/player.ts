@@ -1,4 +1,4 @@
-// The public API of the livedge browser player. docs/players.md describes it.
+// The public API of the livedge browser player. docs/reference/players.md describes it.
 import { ClusterClock } from "./clock.js";
 import { EventQueue, MAX_EVENT_AGE } from "./event-queue.js";
 import { EventRecovery } from "./event-recovery.js";

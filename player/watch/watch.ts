@@ -1,4 +1,4 @@
-// The page at /watch/{channel}. docs/players.md lists its query parameters.
+// The page at /watch/{channel}. docs/reference/players.md lists its query parameters.
 import type { TimedEvent } from "../src/player.js";
 import { formatChannelUrl } from "../src/protocol.js";
 import { connectControls, getElement, setText } from "./controls.js";

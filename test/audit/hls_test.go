@@ -40,7 +40,7 @@ type listedSegment struct {
 	parts       []listedPart
 }
 
-// hlsViewer implements docs/hls.md for one track, and checks playlists against the HLS draft.
+// hlsViewer implements docs/reference/hls.md for one track, and checks playlists against the HLS draft.
 type hlsViewer struct {
 	viewer
 	track  int

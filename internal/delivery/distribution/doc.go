@@ -3,7 +3,7 @@
 // channel, subscribes upstream for what its subscribers need, and forwards each
 // part once, before it is saved. A save notice that matches a part's hash
 // releases it. For push viewers, frames travel ahead of their part as chunks,
-// from which each hub rebuilds it. docs/distribution.md describes the protocol.
+// from which each hub rebuilds it. docs/reference/distribution.md describes the protocol.
 //
 // A Hub has no rate logic: it gives each message a priority, and the link
 // decides what fits. It reads time only from its Network, and given the same

@@ -1,5 +1,5 @@
 // Package transport carries messages and calls between nodes in encrypted datagrams, and keeps cluster time.
-// It owns the sockets, keys and goroutines. Package link makes the decisions, and docs/links.md describes both.
+// It owns the sockets, keys and goroutines. Package link makes the decisions, and docs/reference/links.md describes both.
 package transport
 
 import (

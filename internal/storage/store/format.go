@@ -12,7 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
-// docs/storage.md specifies these formats.
+// docs/reference/storage.md specifies these formats.
 const (
 	formatVersion = 1
 	segmentMagic  = "LVEDGSEG"

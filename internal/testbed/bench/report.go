@@ -21,7 +21,7 @@ const (
 	minBitrateShare = 0.8
 )
 
-// Report is the outcome of a run. docs/scenarios.md defines each field.
+// Report is the outcome of a run. docs/reference/scenarios.md defines each field.
 type Report struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`

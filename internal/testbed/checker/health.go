@@ -311,7 +311,7 @@ func (h *health) derivePath(siteIndex int, channel scenario.Channel, singleSite 
 	return p
 }
 
-// findFeedingFollower returns the follower's region from which docs/distribution.md
+// findFeedingFollower returns the follower's region from which docs/reference/distribution.md
 // routes a channel to viewerRegion, or "" if it routes it from the origin.
 func (h *health) findFeedingFollower(viewerRegion, origin string, followers []string) string {
 	const maxOriginDetour = 70 * time.Millisecond

@@ -31,7 +31,7 @@ const (
 // Rule is one check of a promise. Its name starts with the promise.
 type Rule string
 
-// The rules. docs/scenarios.md describes each of them.
+// The rules. docs/reference/scenarios.md describes each of them.
 const (
 	RuleReadBack     Rule = "P1.read_back"
 	RuleSavedContent Rule = "P1.content"

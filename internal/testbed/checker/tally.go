@@ -102,7 +102,7 @@ func listWindowStarts(s *scenario.Scenario) []time.Duration {
 	return slices.Compact(starts)
 }
 
-// Figures are the viewers' results for a set of viewing time. docs/scenarios.md
+// Figures are the viewers' results for a set of viewing time. docs/reference/scenarios.md
 // defines each of them.
 type Figures struct {
 	Delay             Distribution `json:"delay_ms"`

@@ -1,5 +1,5 @@
 // Package emulator imposes the delay, loss, capacity and partitions of wide-area
-// links on a cluster that runs on one machine. docs/emulator.md describes it.
+// links on a cluster that runs on one machine. docs/reference/emulator.md describes it.
 package emulator
 
 import (

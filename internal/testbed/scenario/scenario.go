@@ -2,7 +2,7 @@
 // viewer sessions and faults. Every schedule is a pure function of the file and
 // its seed, so separate generators agree on it without communicating.
 //
-// docs/scenarios.md describes each key. Times are offsets from the start of the
+// docs/reference/scenarios.md describes each key. Times are offsets from the start of the
 // measurement, which follows the warm-up.
 package scenario
 

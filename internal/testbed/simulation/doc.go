@@ -3,5 +3,5 @@
 //
 // Links, replication, distribution and admission are the product's own code.
 // The network is the emulator's. Processors, disks, hosts and viewers are
-// models. docs/simulation.md lists what each model leaves out.
+// models. docs/reference/simulation.md lists what each model leaves out.
 package simulation

@@ -1,5 +1,5 @@
 // Package link is the datagram protocol between two nodes: priorities, shedding, pacing,
-// acknowledgements, repair and failure detection. docs/links.md describes it.
+// acknowledgements, repair and failure detection. docs/reference/links.md describes it.
 //
 // It does no I/O and is deterministic. Times are arguments, on a monotonic clock that starts
 // at or above zero. Sockets and encryption belong to the caller, which drives a Link so:
