@@ -204,6 +204,22 @@ func TestViewerResumesAtTheNextFrame(t *testing.T) {
 	}
 }
 
+// A keyframe's chunk precedes the message that ends the previous part by 50 ms.
+func TestViewerEndsThePartBeforeAKeyframeAfterAReconnect(t *testing.T) {
+	for phase := range time.Duration(40) {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.isStreamed = true
+			v.play(3*time.Second + phase*50*time.Millisecond)
+			v.show.edges["a"].kill()
+			v.finish(time.Second)
+			require.Greater(t, len(v.videoIndexes), 15)
+			for position := 1; position < len(v.videoIndexes); position++ {
+				require.Equal(t, v.videoIndexes[position-1]+1, v.videoIndexes[position], "video parts at phase %d", phase)
+			}
+		}, client.ProtocolPush)
+	}
+}
+
 func TestViewerMovesToASlowerEdgeWithoutAStall(t *testing.T) {
 	for _, lacksChunks := range []bool{false, true} {
 		testChunks(t, func(t *testing.T, v *viewing) {

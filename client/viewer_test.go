@@ -46,6 +46,8 @@ type viewing struct {
 	pushCount       int
 	// frames has the numbers of the reported frames, by track.
 	frames [media.TrackCount][]uint64
+	// videoIndexes has the video parts whose end was reported.
+	videoIndexes []uint64
 }
 
 func newLastMileProfile(mbps float64) emulator.Profile {
@@ -90,12 +92,16 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 				}
 				if part.Track == media.TrackAudio {
 					v.audioIndexes = append(v.audioIndexes, part.Index)
+				} else {
+					v.videoIndexes = append(v.videoIndexes, part.Index)
 				}
 				v.addFrames(part.Track, part.Data, 0)
 			},
 			OnChunk: func(chunk client.ViewerChunk) {
 				if chunk.Track == media.TrackAudio && chunk.EndsPart {
 					v.audioIndexes = append(v.audioIndexes, chunk.Index)
+				} else if chunk.EndsPart {
+					v.videoIndexes = append(v.videoIndexes, chunk.Index)
 				}
 				v.addFrames(chunk.Track, chunk.Data, chunk.OverlapEnd)
 			},
