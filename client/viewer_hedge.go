@@ -40,6 +40,9 @@ func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status pu
 		v.streams.close(func(other *viewerStream) bool { return other != stream })
 		v.route.moveTo(stream.edge)
 	}
+	if status.DelayIncrease > 0 && stream.role == roleActive && !stream.isWhole {
+		v.buffer.Pacer.ObserveAnnouncement(now, status.DelayIncrease)
+	}
 	stream.answered, stream.degraded, stream.isolated, stream.available = true, status.Degraded, status.Isolated, status.Available
 	v.applyState(now, stream)
 }

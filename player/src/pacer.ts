@@ -18,6 +18,7 @@ const PERIOD_COUNT = 10;
 const IGNORED_COUNT = 2;
 const DECAY_DIVISOR = 100;
 const RELEASE_MARGIN = 30;
+const ANNOUNCEMENT_MEMORY = 1500;
 /** The excess delay at which catch-up starts. With the Go viewer's 15 ms, Chromium starts one every few seconds and drops frames. */
 const TOLERANCE = 30;
 
@@ -37,6 +38,9 @@ export class Pacer {
   #highestAge = 0;
   #arrivalTarget = 0;
   #rate = 1;
+  /** Until this time, each arrival counts as at least #announcedAge old. */
+  #announcementEnd = 0;
+  #announcedAge = 0;
 
   constructor(
     readonly minDelay: number,
@@ -59,8 +63,9 @@ export class Pacer {
     return this.#highestAge + OVERDUE_MARGIN;
   }
 
-  /** Records that a live part or chunk arrived age after the capture of its first sample. */
-  observeArrival(now: number, age: number): void {
+  /** Records that a live part or chunk arrived measuredAge after the capture of its first sample. */
+  observeArrival(now: number, measuredAge: number): void {
+    const age = now < this.#announcementEnd ? Math.max(measuredAge, this.#announcedAge) : measuredAge;
     const isFirst = this.#ages.length === 0;
     if (isFirst || now - this.#periodStart >= PERIOD_DURATION) {
       this.#ages = [age, ...this.#ages.slice(0, PERIOD_COUNT - 1)];
@@ -81,7 +86,15 @@ export class Pacer {
 
   /** Forgets the arrivals, for a path that is known to have changed. The next one sets the target. */
   restart(): void {
-    this.#ages = [];
+    [this.#ages, this.#announcementEnd] = [[], 0];
+  }
+
+  /** Records that the edge expects later arrivals, by increase. Repeating it does not add to the target. */
+  observeAnnouncement(now: number, increase: number): void {
+    if (this.#ages.length === 0) return;
+    if (now >= this.#announcementEnd)
+      [this.#ages, this.#announcedAge] = [this.#ages.map((age) => age + increase), this.#lowestAge + increase];
+    this.#announcementEnd = now + ANNOUNCEMENT_MEMORY;
   }
 
   /** Returns the playback rate for the current delay. */

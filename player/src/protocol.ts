@@ -87,6 +87,8 @@ export interface Entry {
   /** The sequence of the first event after the entry, or 0. */
   nextSequence: number;
   isHandoverDue: boolean;
+  /** The session of the host's frames, or 0 if it is unknown. */
+  session: number;
 }
 
 export type Bytes = Uint8Array<ArrayBuffer>;
@@ -97,13 +99,14 @@ export interface Chunk {
   /** The lowest index of a part that can have the first frame. */
   index: number;
   captureTime: number;
+  session: number;
   /** The value of audio_after or video_after that continues after the chunk. */
   nextPosition: string;
   data: Bytes;
 }
 
 export type Message =
-  | { type: "status"; serverTime: number; degraded: boolean; available: number; isolated: boolean }
+  | { type: "status"; serverTime: number; degraded: boolean; available: number; isolated: boolean; delayIncrease: number }
   | { type: "entry"; entry: Entry }
   | { type: "init"; track: number; codec: string; data: Bytes }
   | { type: "part"; track: number; index: number; data: Bytes }
@@ -145,6 +148,11 @@ class FieldReader {
       value += (byte & 127) * scale;
       if (byte < 128) return value;
     }
+  }
+
+  /** Returns 0 for a field that an edge of an earlier release omits. */
+  readOptionalVarint(): number {
+    return this.offset < this.data.length ? this.readVarint() : 0;
   }
 
   readSignedVarint(): number {
@@ -209,10 +217,11 @@ function readEntry(reader: FieldReader): Entry {
     programTime: captureTime + reader.readSignedVarint() / 1e6 - start,
     data: decodeEventData(reader.readBytes()),
   }));
-  const nextSequence = reader.offset < reader.data.length ? reader.readVarint() : 0;
+  const nextSequence = reader.readOptionalVarint();
   for (const [position, event] of events.entries()) event.sequence = nextSequence && nextSequence - events.length + position;
   const isHandoverDue = reader.offset < reader.data.length && (reader.readByte() & 1) !== 0;
   return {
+    session: reader.readOptionalVarint(),
     index,
     hold,
     endsShow,
@@ -232,7 +241,7 @@ function readChunk(reader: FieldReader): Chunk {
   const [session, nextFrame] = [reader.readVarint(), reader.readVarint() + reader.readVarint()];
   const end = Math.floor((reader.readSignedVarint() + reader.readSignedVarint()) / 1e3);
   const captureTime = reader.readSignedVarint() / 1e3;
-  return { track, index, captureTime, nextPosition: `${session}.${nextFrame}.${end}`, data: reader.readRemaining() };
+  return { track, index, captureTime, session, nextPosition: `${session}.${nextFrame}.${end}`, data: reader.readRemaining() };
 }
 
 function decodeMessage(type: number, body: Bytes): Message | undefined {
@@ -241,7 +250,8 @@ function decodeMessage(type: number, body: Bytes): Message | undefined {
     case 1: {
       const [serverTime, _contentAge] = [reader.readVarint() / 1e3, reader.readVarint()];
       const [degraded, available] = [reader.readByte() !== 0, reader.readByte()];
-      return { type: "status", serverTime, degraded, available, isolated: reader.readRemaining()[0] === 1 };
+      const [isolated, delayIncrease] = [reader.readOptionalVarint() === 1, reader.readOptionalVarint()];
+      return { type: "status", serverTime, degraded, available, isolated, delayIncrease };
     }
     case 2:
       return { type: "entry", entry: readEntry(reader) };

@@ -29,7 +29,7 @@ function formatQuery({ hasAudio, video, maxVideo, isWhole, start }: Stream): str
     hasAudio && !isWhole && start.audioAfter && `audio_after=${start.audioAfter}`,
     video && `video_from=${start.videoFrom}`,
     video && start.alignToKeyframe && "align=keyframe",
-    video && start.videoAfter && `video_after=${start.videoAfter}`,
+    video && start.videoAfter && `video_after=${start.videoAfter}&video_captured=${Math.floor(start.videoCaptureEnd * 1000)}`,
     maxVideo && `adapt=${TRACK_NAMES[maxVideo]}`,
     maxVideo && start.isJoin && "join=1",
     start.maxBacklog && `max_backlog=${start.maxBacklog}`,
@@ -54,6 +54,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   const { meter, controller } = stream;
   const inits = { audio: EMPTY_INIT, video: EMPTY_INIT };
   let entry: Entry | undefined;
+  /** The first entry of each session. Video can trail the entries, and precede the first of them. */
+  const sessionStarts: Entry[] = [];
 
   const handleEntry = (received: Entry) => {
     const { index, hold, start, duration, captureTime, tracks, bitrates } = received;
@@ -71,7 +73,8 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     const transfer = meter.finish(data.length);
     if (track !== TRACK_AUDIO) {
       const timing = data.length > 0 ? readTiming(data, VIDEO_TIMESCALE) : NO_FRAMES;
-      sink.onVideo({ ...timing, track, index, data, init: inits.video }, data.length > 0 ? transfer : NO_TRANSFER);
+      const session = sessionStarts.findLast((start) => start.index <= index)?.session ?? 0;
+      sink.onVideo({ ...timing, track, index, session, data, init: inits.video }, data.length > 0 ? transfer : NO_TRANSFER);
       return;
     }
     const audio = entry?.tracks.find((candidate) => candidate.track === TRACK_AUDIO);
@@ -82,10 +85,10 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
     else sink.onAudio({ ...NO_FRAMES, start: audio.start, end: audio.start, ...part });
   };
 
-  const handleChunk = ({ track, index, data, captureTime, nextPosition }: Chunk) => {
+  const handleChunk = ({ track, index, data, captureTime, session, nextPosition }: Chunk) => {
     const [transfer, span] = [meter.finish(data.length), { track, index, data, chunk: { captureTime, nextPosition } }];
     if (track !== TRACK_AUDIO) {
-      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), ...span, init: inits.video }, transfer);
+      sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), ...span, session, init: inits.video }, transfer);
       return;
     }
     const timing = readTiming(data, readTimescale(inits.audio.data));
@@ -99,6 +102,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
         return sink.onState(message);
       case "entry":
         entry = message.entry;
+        if (entry.session && entry.session !== sessionStarts.at(-1)?.session) sessionStarts.push(entry);
         return stream.hasAudio && handleEntry(entry);
       case "init":
         inits[message.track === TRACK_AUDIO ? "audio" : "video"] = message;

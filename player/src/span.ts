@@ -12,6 +12,8 @@ export interface Span extends Timing {
   index: number;
   init: Init;
   data: Bytes;
+  /** The host's session for video over push. It is absent or 0 if unknown. */
+  session?: number;
   /** Set only for a chunk. */
   chunk?: {
     captureTime: number;

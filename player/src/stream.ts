@@ -117,6 +117,8 @@ export interface EdgeState {
   /** One bit for each track. */
   available?: number;
   serverTime?: number;
+  /** How much later frames will soon arrive. */
+  delayIncrease?: number;
 }
 
 /** Where a stream starts. */
@@ -131,6 +133,8 @@ export interface StreamStart {
   /** The values of audio_after and video_after, or "". */
   audioAfter: string;
   videoAfter: string;
+  /** The capture time of the end of the video that videoAfter follows. */
+  videoCaptureEnd: number;
   listed: PlaylistPosition;
 }
 

@@ -10,11 +10,15 @@ export class VideoCursor {
   track = 0;
   /** The value of video_after that continues track, or "". */
   nextPosition = "";
+  /** The capture time of the end of the chunk that nextPosition follows. */
+  captureEnd = 0;
   /** True from a gap in the video until more of it arrives. */
   hasGap = false;
   #lastFrame: FrameTime | undefined;
   /** The stream that delivered the last frame. */
   #lastStream: Stream | undefined;
+  /** The host's session of the last frame, or 0 if it is unknown. */
+  #session = 0;
   #end = -Infinity;
   #ordinal = 0;
   /** B-frames delay the display of all video by the keyframe's composition offset. */
@@ -49,10 +53,7 @@ export class VideoCursor {
     // A gap does not revoke the chunks of its indexes, and the edge continues those only if no frame is missing.
     if (span.chunk && !span.keyframe) stream.hasVideoGap = false;
     const overlapCount = startsTrack ? 0 : this.#countKnownFrames(span);
-    // A stream repeats no frame, so a keyframe that overlaps its own video starts a new session of the host.
-    // So does one whose frames surround the last frame and lack it.
-    const isOtherSession = stream === this.#lastStream || (overlapCount < span.frames.length && this.#findLastFrame(span) < 0);
-    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && isOtherSession);
+    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && this.#startsSession(stream, span, overlapCount));
     const knownCount = restarts ? 0 : overlapCount;
     const isDecodable = startsTrack || this.#isConnected(stream) || (span.keyframe && span.track === this.track);
     const isContinuation = !restarts && (knownCount > 0 || this.#isConnected(stream));
@@ -65,17 +66,28 @@ export class VideoCursor {
     stream.hasVideoGap &&= span.frames.length === 0;
     if (this.#isConnected(stream)) this.nextIndex = Math.max(this.nextIndex, span.chunk ? span.index : span.index + 1);
     if (!isNew) return undefined;
-    this.#lastStream = stream;
-    if (span.chunk) this.nextPosition = span.chunk.nextPosition;
+    [this.#lastStream, this.#session] = [stream, span.session ?? 0];
+    if (span.chunk)
+      [this.nextPosition, this.captureEnd] = [span.chunk.nextPosition, span.chunk.captureTime + span.end - span.start];
     const frames = sliceFrames(span, knownCount);
     if (frames.keyframe) this.#reorderDelay = frames.offset;
     this.#ordinal += isContinuation ? 1 : 2;
     return { ...frames, start: frames.start + this.#reorderDelay, end: frames.end + this.#reorderDelay, ordinal: this.#ordinal };
   }
 
+  /** Reports whether span, whose first overlapCount frames are not after the last frame, starts a new session of the host. */
+  #startsSession(stream: Stream, span: Span, overlapCount: number): boolean {
+    // A stream repeats no frame.
+    if (stream === this.#lastStream) return true;
+    if (span.session && this.#session) return span.session > this.#session;
+    // LL-HLS and edges of an earlier release state no session. A copy that surrounds the last frame has it.
+    return overlapCount < span.frames.length && this.#findLastFrame(span) < 0;
+  }
+
   /** Returns the number of frames at the start of span that are not after the last frame. */
   #countKnownFrames(span: Span): number {
     if (!this.#lastFrame || span.track !== this.track) return 0;
+    if (span.session && span.session < this.#session) return span.frames.length;
     const position = this.#findLastFrame(span);
     return position >= 0 ? position + 1 : span.frames.filter(({ decodeTime }) => decodeTime < this.decodeTime).length;
   }

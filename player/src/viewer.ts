@@ -371,6 +371,7 @@ export class Viewer implements RouterHost {
       isJoin: !planner.position.hasStarted,
       audioAfter: this.#audioAfter,
       videoAfter: alignToKeyframe ? "" : this.#cursor.nextPosition,
+      videoCaptureEnd: this.#cursor.captureEnd,
       listed: this.#listed,
     };
   }
@@ -394,6 +395,8 @@ export class Viewer implements RouterHost {
         if (!stream.state) source.clock.observeRoundTrip(performance.now() - stream.roleTime);
         if (state.serverTime) source.clock.observeServerTime(performance.now(), state.serverTime);
         this.#stateTime = performance.now();
+        if (state.delayIncrease && stream.role === "active" && !stream.isWhole)
+          playout.pacer.observeAnnouncement(this.#stateTime, state.delayIncrease);
         this.router.observeState(this.#stateTime, stream, state);
         this.#applyState(stream);
       },

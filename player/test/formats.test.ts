@@ -41,7 +41,7 @@ test("the push decoder gives the same messages for every chunk size, and skips u
     assert.deepEqual(
       chunks.flatMap((chunk) => [...decoder.decode(chunk)]),
       [
-        { type: "status", serverTime: 1_800_000_000_000, degraded: true, available: 0b1010, isolated: false },
+        { type: "status", serverTime: 1_800_000_000_000, degraded: true, available: 0b1010, isolated: false, delayIncrease: 0 },
         { type: "part", track: 3, index, data },
         { type: "gap", track: 3, cause: 2, from: 10, to: 12 },
         { type: "end", reason: 1 },

@@ -255,3 +255,20 @@ test("a new session's keyframe is kept after a reconnect, and a second copy of k
   assert.equal(advanceAfterReconnect(95)?.frames.length, 10);
   assert.equal(advanceAfterReconnect(0), undefined);
 });
+
+test("the session decides whether an overlapping keyframe of another response is new", () => {
+  const advanceAfterReconnect = (start: number, frameCount: number, session: number) => {
+    const cursor = new VideoCursor(0);
+    const advance = (data: Uint8Array<ArrayBuffer>, spanSession: number, startsTrack: boolean) => {
+      const stream = { video: TRACK_VIDEO_0, videoDecodeTime: -Infinity } as Stream;
+      const span = { ...readTiming(data, VIDEO_TIMESCALE), track: TRACK_VIDEO_0, index: 0, init: FILLER_INIT, data };
+      return cursor.advance(stream, { ...span, session: spanSession }, startsTrack);
+    };
+    advance(encodeFrames(0, 10), 7, true);
+    return advance(encodeFrames(start, frameCount), session, false)?.frames.length ?? 0;
+  };
+  assert.equal(advanceAfterReconnect(100, 10, 8), 10, "a new session on the frame times of the previous one");
+  assert.equal(advanceAfterReconnect(95, 1, 8), 1, "a new session's chunk that ends before the last frame");
+  assert.equal(advanceAfterReconnect(100, 10, 7), 5, "a second copy");
+  assert.equal(advanceAfterReconnect(95, 10, 6), 0, "the previous session, from a slower edge");
+});

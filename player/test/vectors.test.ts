@@ -24,7 +24,9 @@ interface LadderStep {
   rendition: number;
 }
 
-type PacerStep = Partial<Record<"at" | "age" | "repeat" | "reserve" | "delay" | "rate" | "overdue" | "target", number>>;
+type PacerStep = Partial<
+  Record<"at" | "age" | "repeat" | "reserve" | "delay" | "rate" | "overdue" | "announced" | "target", number>
+>;
 
 interface PlannerStep {
   do: Transition | "late" | "interim" | "predecessor";
@@ -78,8 +80,11 @@ for (const vector of pacerVectors) {
       if ("restart" in step) pacer.restart();
       pacer.reserve = step.reserve ?? 0;
       if (step.age) {
-        for (let repetition = 0; repetition < (step.repeat ?? 1); repetition++)
-          pacer.observeArrival((step.at ?? 0) + 400 * repetition, step.age);
+        for (let repetition = 0; repetition < (step.repeat ?? 1); repetition++) {
+          const now = (step.at ?? 0) + 400 * repetition;
+          if (step.announced) pacer.observeAnnouncement(now, step.announced);
+          pacer.observeArrival(now, step.age);
+        }
       } else assert.equal(pacer.updateRate(step.delay ?? 0), step.rate);
       if (step.overdue) assert.equal(pacer.overdueAge, step.overdue);
       assert.equal(pacer.target, step.target);

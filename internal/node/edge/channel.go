@@ -79,6 +79,7 @@ type channel struct {
 	timer        *time.Timer
 	isRetired    bool
 	delays       channelDelays
+	announcement delayAnnouncement
 }
 
 func newChannel(service *Service, record *cluster.Channel) *channel {
@@ -350,12 +351,13 @@ func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
 			isDue, lastSendTime = newest.entry.PartInSegment == 0, newest.arrivalTime
 		}
 		hasChanged := previous.isDegraded != isDegraded || previous.isIsolated != health.isIsolated ||
-			previous.isMoving != health.isDraining || previous.available != c.next.available
+			previous.isMoving != health.isDraining || previous.available != c.next.available || previous.delayIncrease != c.announcement.getIncrease(now)
 		if !isDue && !hasChanged && !wakeup.isDue(lastSendTime.Add(heartbeatInterval), now) {
 			return
 		}
 	}
 	next := &status{time: now, isDegraded: isDegraded, isIsolated: health.isIsolated, isMoving: health.isDraining, available: c.next.available}
+	next.delayIncrease = c.announcement.getIncrease(now)
 	next.pushMessage = c.next.encodeStatus(next, next.available, now)
 	next.stateField, next.cmsdField = c.service.selectStateFields(isDegraded)
 	c.next.status, c.changed = next, httpserver.AllTopics
@@ -363,6 +365,6 @@ func (c *channel) updateStatus(now time.Time, wakeup *alarm) {
 
 func (v *view) encodeStatus(state *status, available media.TrackSet, now time.Time) []byte {
 	return push.Status{
-		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available,
+		ServerTime: now, Degraded: state.isDegraded, Isolated: state.isIsolated, ContentAge: v.contentAge(now), Available: available, DelayIncrease: state.delayIncrease,
 	}.AppendTo(nil)
 }

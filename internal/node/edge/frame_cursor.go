@@ -27,7 +27,10 @@ type frameCursor struct {
 }
 
 func newFrameCursor(position push.FramePosition, index uint64) frameCursor {
-	return frameCursor{generation: media.GenerationOf(index), session: position.Session, nextFrame: position.NextFrame, end: position.End}
+	return frameCursor{
+		generation: media.GenerationOf(index), session: position.Session, nextFrame: position.NextFrame, end: position.End,
+		captureEnd: time.UnixMicro(position.CaptureEndMicroseconds),
+	}
 }
 
 // getTolerance returns the distance within which two times are the same boundary between frames.

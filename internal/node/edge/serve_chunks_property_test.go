@@ -23,9 +23,6 @@ type modelTrackViewer struct {
 	// picture is the latest, or -1. needsKeyframe is set by a switch and by a gap, which also sets maySkip.
 	picture                         int
 	needsKeyframe, maySkip, hasInit bool
-	// A request's position belongs to one rendition. If a new origin lists frames again, at other times,
-	// and the viewer reconnects and changes renditions before its next frame, pictures can repeat.
-	hasLostPosition, hasSwitched bool
 }
 
 func (v *modelTrackViewer) receiveFrames(t *rapid.T, track media.Track, data []byte) (pictures []int) {
@@ -42,8 +39,7 @@ func (v *modelTrackViewer) receiveFrames(t *rapid.T, track media.Track, data []b
 			continue
 		}
 		picture := int(binary.BigEndian.Uint32(frame.Data[1:]))
-		require.True(t, picture > v.picture || v.hasLostPosition && v.hasSwitched, "%s repeats from %d after %d", track, picture, v.picture)
-		v.hasLostPosition, v.hasSwitched = false, false
+		require.Greater(t, picture, v.picture, "%s repeats a picture", track)
 		require.True(t, picture <= v.picture+1 || v.maySkip, "%s skips from %d to %d without a gap", track, v.picture, picture)
 		require.True(t, frame.Keyframe || !v.needsKeyframe, "%s resumes at %d without a keyframe", track, picture)
 		v.picture, v.needsKeyframe, v.maySkip, pictures = picture, false, false, append(pictures, picture)
@@ -106,7 +102,6 @@ func (v *modelViewer) receive(t *rapid.T, messages []push.Message) {
 			v.selectTrack(message.Track).closeIndexes(t, message.Index, message.Index+1)
 		case push.Switch:
 			v.video.closeIndexes(t, message.Index, message.Index)
-			v.video.hasSwitched = true
 			v.video.track, v.video.position, v.video.needsKeyframe, v.video.hasInit = message.Track, push.FramePosition{}, true, false
 		case push.Gap:
 			require.NotEqual(t, media.TrackIndex, message.Track, "no viewer of this test is that far behind")
@@ -168,7 +163,6 @@ func (m *streamingModel) deliver(call func(*channel), mayBeLost bool) {
 	messages := pollMessages(m.t, m.viewer.exchange)
 	if m.viewer.video.nextIndex != 0 && m.drawFault("reconnect", 25) {
 		m.viewer.receive(m.t, messages[:rapid.IntRange(0, len(messages)).Draw(m.t, "received messages")])
-		m.viewer.video.hasLostPosition = m.feed.step > m.feed.nextInPart[topTrack]
 		m.viewer.connect(m.t, m.edges[rapid.IntRange(0, 1).Draw(m.t, "edge")].channel)
 	} else {
 		m.viewer.receive(m.t, messages)
@@ -252,5 +246,48 @@ func TestEachFrameIsSentOnceAndStreamingResumes(t *testing.T) {
 		}
 		require.Equal(t, m.feed.nextInChunk[media.TrackAudio]-1, viewer.audio.picture, "the viewer has the newest audio")
 		require.GreaterOrEqual(t, viewer.video.picture, m.feed.nextInChunk[viewer.video.track]-1, "the viewer has the newest video")
+	})
+}
+
+func TestSubstituteRepeatsNoPictureThatANewOriginListsAgain(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	property.Check(t, func(t *rapid.T) {
+		f.source.withdrawnTracks.Store(0)
+		feed, channel := f.newModelFeed(), f.newModelChannel()
+		defer channel.retire()
+		viewer := modelViewer{
+			audio: modelTrackViewer{track: media.TrackAudio, picture: -1, decodeTime: -1, maySkip: true},
+			video: modelTrackViewer{track: topTrack, picture: -1, decodeTime: -1, maySkip: true, needsKeyframe: true},
+		}
+		putEntry := func(cut modelCut) {
+			entry, parts := feed.cutEntry(cut)
+			f.clock.Store(feed.startTime.Add(entry.End() + pipelineDelay).UnixNano())
+			channel.PutEntry(entry, parts[media.TrackAudio])
+			for _, track := range modelTracks[1:] {
+				if parts[track] != nil {
+					channel.PutVideo(track, entry.Index, parts[track])
+				}
+			}
+			viewer.receive(t, pollMessages(t, viewer.exchange))
+		}
+		viewer.connect(t, channel)
+		for range modelKeyframeInterval / 5 {
+			putEntry(modelCut{maxStepCount: 5})
+		}
+		for range rapid.IntRange(1, 5).Draw(t, "streamed frames from the keyframe on") {
+			feed.putFrame(channel)
+		}
+		viewer.receive(t, pollMessages(t, viewer.exchange))
+		putEntry(modelCut{maxStepCount: 5, absent: ^media.TrackSet(0), keepsFrames: true})
+		require.GreaterOrEqual(t, viewer.video.picture, modelKeyframeInterval)
+
+		f.source.withdrawnTracks.Store(1 << topTrack)
+		viewer.connect(t, channel)
+		defer viewer.exchange.Finish()
+		for range 2 * modelKeyframeInterval / 5 {
+			putEntry(modelCut{maxStepCount: 5, absent: media.TrackSet(0).With(topTrack)})
+		}
+		require.Equal(t, lowTrack, viewer.video.track)
+		require.Equal(t, feed.nextInPart[lowTrack]-1, viewer.video.picture)
 	})
 }

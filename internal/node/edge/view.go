@@ -47,6 +47,7 @@ type status struct {
 	time                             time.Time
 	isDegraded, isIsolated, isMoving bool
 	available                        media.TrackSet
+	delayIncrease                    time.Duration
 	pushMessage                      []byte
 	stateField                       *httpserver.Field
 	cmsdField                        *httpserver.Field

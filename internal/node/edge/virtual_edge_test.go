@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ type virtualEdge struct {
 	service  *Service
 	accepted chan net.Conn
 	ctx      context.Context
+	channel  *channel
+	// isStreaming is true while the channel gets chunks.
+	isStreaming atomic.Bool
 }
 
 // startVirtualEdge shares the environment of f, which is outside the bubble. The edge runs until ctx ends.
@@ -45,9 +49,10 @@ func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scen
 	s.health.Store(&health{})
 	s.viewerSample.Store(&nodeViewerSample{})
 	v := &virtualEdge{service: s, accepted: make(chan net.Conn), ctx: ctx}
-	channel := s.openChannel(&cluster.Channel{ID: testChannel}, time.Now())
-	context.AfterFunc(ctx, channel.retire)
-	go runVirtualOrigin(ctx, newVirtualSource(t, group), group, channel, isStreaming)
+	v.channel = s.openChannel(&cluster.Channel{ID: testChannel}, time.Now())
+	v.isStreaming.Store(isStreaming)
+	context.AfterFunc(ctx, v.channel.retire)
+	go runVirtualOrigin(ctx, newVirtualSource(t, group), group, v.channel, &v.isStreaming)
 	go func() {
 		options := httpserver.Options{NewExchange: func() httpserver.Exchange { return &exchange{service: s} }, UsesStandardLibrary: true}
 		_ = httpserver.Serve(ctx, options, httpserver.Listener{Listener: v}) // Accept fails when ctx ends.
@@ -81,7 +86,7 @@ func newVirtualSource(t *testing.T, group *scenario.ChannelGroup) *synthetic.Sou
 }
 
 // runVirtualOrigin cuts source into parts of 200 ms, which divides its keyframe interval.
-func runVirtualOrigin(ctx context.Context, source *synthetic.Source, group *scenario.ChannelGroup, channel *channel, isStreaming bool) {
+func runVirtualOrigin(ctx context.Context, source *synthetic.Source, group *scenario.ChannelGroup, channel *channel, isStreaming *atomic.Bool) {
 	const partDuration = 200 * time.Millisecond
 	startTime := time.Now()
 	for count := uint64(0); ctx.Err() == nil; count++ {
@@ -109,7 +114,7 @@ func runVirtualOrigin(ctx context.Context, source *synthetic.Source, group *scen
 				trackEntry.FirstFrame, trackEntry.StartTicks, trackEntry.Keyframe = next.Index, frame.DecodeTime, frame.Keyframe
 			}
 			frames[next.Track], trackEntry.FrameCount, trackEntry.DurationTicks = append(frames[next.Track], frame), trackEntry.FrameCount+1, trackEntry.DurationTicks+ticks
-			if time.Sleep(time.Until(next.CaptureTime.Add(virtualChunkDelay))); isStreaming {
+			if time.Sleep(time.Until(next.CaptureTime.Add(virtualChunkDelay))); isStreaming.Load() {
 				channel.PutChunk(&media.Chunk{
 					Track: next.Track, Session: modelSession, FirstFrame: next.Index, FrameCount: 1, Index: entry.Index, InitVersion: trackEntry.InitVersion, Timescale: trackEntry.Timescale,
 					StartTicks: frame.DecodeTime, DurationTicks: ticks, CaptureTime: next.CaptureTime, Keyframe: frame.Keyframe, Payload: frame.AppendTo(nil),

@@ -38,6 +38,8 @@ const (
 	// path. It falls at once if it is too high by releaseMargin and twice the range of the arrivals.
 	decayDivisor  = 100
 	releaseMargin = 30 * time.Millisecond
+	// announcementMemory exceeds the interval at which an edge repeats an announcement.
+	announcementMemory = 1500 * time.Millisecond
 )
 
 // Pacer adapts the playout target to the age at which parts and chunks arrive,
@@ -60,6 +62,8 @@ type Pacer struct {
 	// lowestAge and highestAge are the range of ages, without the ignored ones.
 	lowestAge, highestAge, arrivalTarget time.Duration
 	rate                                 float64
+	// Until announcementEnd, each arrival counts as at least announcedAge old.
+	announcementEnd, announcedAge time.Duration
 }
 
 // NewPacer returns a pacer whose target is at least minDelay.
@@ -69,6 +73,9 @@ func NewPacer(minDelay time.Duration) Pacer {
 
 // ObserveArrival records that a live part or chunk arrived age after the capture of its first sample.
 func (p *Pacer) ObserveArrival(now, age time.Duration) {
+	if now < p.announcementEnd {
+		age = max(age, p.announcedAge)
+	}
 	isFirst := p.usedCount == 0
 	if isFirst || now-p.periodStart >= periodDuration {
 		copy(p.ages[1:], p.ages[:])
@@ -96,7 +103,21 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 }
 
 // Restart forgets the arrivals, for a path that is known to have changed. The next one sets the target.
-func (p *Pacer) Restart() { p.usedCount = 0 }
+func (p *Pacer) Restart() { p.usedCount, p.announcementEnd = 0, 0 }
+
+// ObserveAnnouncement records that the edge expects later arrivals, by increase. Repeating it does not add to the target.
+func (p *Pacer) ObserveAnnouncement(now, increase time.Duration) {
+	if p.usedCount == 0 {
+		return
+	}
+	if now >= p.announcementEnd {
+		for index := range p.ages {
+			p.ages[index] += increase
+		}
+		p.announcedAge = p.lowestAge + increase
+	}
+	p.announcementEnd = now + announcementMemory
+}
 
 // Target returns the delay from capture at which to play.
 func (p *Pacer) Target() time.Duration {

@@ -102,6 +102,8 @@ func TestLadderVectors(t *testing.T) {
 type pacerStep struct {
 	At, Age, Delay, Target, Reserve time.Duration
 	Restart                         bool
+	// Announced, unless 0, is an announcement before each arrival.
+	Announced time.Duration
 	// Overdue, unless 0, is the expected OverdueAge.
 	Overdue time.Duration
 	Rate    float64
@@ -119,7 +121,11 @@ func TestPacerVectors(t *testing.T) {
 			}
 			if pacer.Reserve = step.Reserve * time.Millisecond; step.Age > 0 {
 				for repetition := range time.Duration(max(step.Repeat, 1)) {
-					pacer.ObserveArrival((step.At+400*repetition)*time.Millisecond, step.Age*time.Millisecond)
+					now := (step.At + 400*repetition) * time.Millisecond
+					if step.Announced > 0 {
+						pacer.ObserveAnnouncement(now, step.Announced*time.Millisecond)
+					}
+					pacer.ObserveArrival(now, step.Age*time.Millisecond)
 				}
 			} else {
 				require.Equal(t, step.Rate, pacer.UpdateRate(step.Delay*time.Millisecond), "rate in step %d", index)

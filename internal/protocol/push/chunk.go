@@ -37,7 +37,10 @@ func (c Chunk) End() time.Duration { return c.Start + c.Duration }
 
 // NextPosition returns the position of a viewer whose latest chunk of the track is c.
 func (c Chunk) NextPosition() FramePosition {
-	return FramePosition{Session: c.Session, NextFrame: c.FirstFrame + c.FrameCount, End: c.End().Truncate(time.Microsecond)}
+	return FramePosition{
+		Session: c.Session, NextFrame: c.FirstFrame + c.FrameCount, End: c.End().Truncate(time.Microsecond),
+		CaptureEndMicroseconds: c.CaptureTime.Add(c.Duration).UnixMicro(),
+	}
 }
 
 // AppendTo implements Message.
@@ -85,9 +88,12 @@ type FramePosition struct {
 	Session, NextFrame uint64
 	// End is on the timeline. It is not negative, and has a resolution of 1 µs.
 	End time.Duration
+	// CaptureEndMicroseconds is the cluster time at which the host captured End, or 0 if it is unknown. Unlike
+	// the other fields, it holds in every rendition and under every origin. A request states it only for video.
+	CaptureEndMicroseconds int64
 }
 
-// String returns the value of a query parameter.
+// String returns the value of audio_after or video_after.
 func (p FramePosition) String() string {
 	return fmt.Sprintf("%d.%d.%d", p.Session, p.NextFrame, p.End.Microseconds())
 }

@@ -61,6 +61,9 @@ type Status struct {
 	// Isolated is true while the edge reaches no regional node, so another site is
 	// likely to have what it lacks. Earlier versions omit the field.
 	Isolated bool
+	// DelayIncrease, unless 0, announces that frames will soon arrive this much later, in longer chunks
+	// or whole parts. It has a resolution of 1 ms. Earlier versions omit the field.
+	DelayIncrease time.Duration
 }
 
 // Entry is one index entry. It precedes the parts with its index.
@@ -191,7 +194,8 @@ func appendFrame(buffer []byte, messageType Type, body []byte) []byte {
 func (s Status) AppendTo(buffer []byte) []byte {
 	body := binary.AppendUvarint(make([]byte, 0, 24), uint64(s.ServerTime.UnixMicro()))
 	body = binary.AppendUvarint(body, uint64(max(0, s.ContentAge.Milliseconds())))
-	return appendFrame(buffer, TypeStatus, wire.AppendBool(append(wire.AppendBool(body, s.Degraded), byte(s.Available)), s.Isolated))
+	body = wire.AppendBool(append(wire.AppendBool(body, s.Degraded), byte(s.Available)), s.Isolated)
+	return appendFrame(buffer, TypeStatus, binary.AppendUvarint(body, uint64(s.DelayIncrease.Milliseconds())))
 }
 
 // AppendTo implements Message.

@@ -39,7 +39,7 @@ func drawMessage(t *rapid.T) Message {
 		}]().Draw(t, "status")
 		return Status{
 			ServerTime: time.UnixMicro(rapid.Int64Range(0, maxIndex).Draw(t, "server time")), ContentAge: drawMilliseconds(t, "content age"),
-			Degraded: status.Degraded, Isolated: status.Isolated, Available: status.Available,
+			Degraded: status.Degraded, Isolated: status.Isolated, Available: status.Available, DelayIncrease: drawMilliseconds(t, "delay increase"),
 		}
 	case TypeInit:
 		return Init{Track: track, Version: rapid.Uint32().Draw(t, "version"), Codec: rapid.String().Draw(t, "codec"), Data: payloads.Draw(t, "data")}
@@ -135,6 +135,7 @@ func TestEveryRequestRoundTrips(t *testing.T) {
 		}
 		if expected.AllowsChunks = rapid.Bool().Draw(t, "chunks"); expected.AllowsChunks && expected.Resume {
 			expected.AudioAfter, expected.VideoAfter = drawFramePosition(t), drawFramePosition(t)
+			expected.VideoAfter.CaptureEndMicroseconds = rapid.Int64Range(0, maxIndex).Draw(t, "capture end")
 		}
 		if highest := tracks.Draw(t, "highest rendition"); highest.IsVideo() && !expected.Tracks.Contains(media.TrackSlate) {
 			expected.MaxRendition, expected.IsJoin = highest, expected.Resume && rapid.Bool().Draw(t, "join")

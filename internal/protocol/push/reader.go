@@ -73,13 +73,7 @@ func DecodeMessage(messageType Type, body []byte) (Message, error) {
 	reader := wire.NewReader(body)
 	switch messageType {
 	case TypeStatus:
-		message = Status{
-			ServerTime: time.UnixMicro(int64(reader.ReadUvarint())),
-			ContentAge: time.Duration(reader.ReadUvarint()) * time.Millisecond,
-			Degraded:   reader.ReadBool(),
-			Available:  media.TrackSet(reader.ReadUint8()),
-			Isolated:   reader.Len() > 0 && reader.ReadBool(),
-		}
+		message = readStatus(&reader)
 	case TypeEntry:
 		message = readEntry(&reader)
 	case TypeInit:
@@ -129,4 +123,18 @@ func readSwitch(reader *wire.Reader) Switch {
 
 func readPart(reader *wire.Reader) Part {
 	return Part{Track: media.ReadTrack(reader), Index: reader.ReadUvarint(), Data: reader.ReadRemaining()}
+}
+
+func readStatus(reader *wire.Reader) Status {
+	status := Status{
+		ServerTime: time.UnixMicro(int64(reader.ReadUvarint())),
+		ContentAge: time.Duration(reader.ReadUvarint()) * time.Millisecond,
+		Degraded:   reader.ReadBool(),
+		Available:  media.TrackSet(reader.ReadUint8()),
+		Isolated:   reader.Len() > 0 && reader.ReadBool(),
+	}
+	if reader.Len() > 0 {
+		status.DelayIncrease = time.Duration(reader.ReadUvarint()) * time.Millisecond
+	}
+	return status
 }

@@ -100,6 +100,9 @@ func (r Request) Encode() string {
 	if r.VideoAfter != (FramePosition{}) {
 		query += "&video_after=" + r.VideoAfter.String()
 	}
+	if captureEnd := r.VideoAfter.CaptureEndMicroseconds; captureEnd != 0 {
+		query += "&video_captured=" + strconv.FormatInt(captureEnd, 10)
+	}
 	return query
 }
 
@@ -120,13 +123,14 @@ func ParseRequest(query url.Values) (Request, error) {
 		}
 		request.Tracks = request.Tracks.With(track)
 	}
-	var delayMilliseconds, backlogMilliseconds uint64
+	var delayMilliseconds, backlogMilliseconds, captureEndMicroseconds uint64
 	for _, field := range [...]struct {
 		name    string
 		value   *uint64
 		bitSize int
 	}{
 		{"from", &request.From, 53}, {"video_from", &request.VideoFrom, 53}, {"delay", &delayMilliseconds, 24}, {"max_backlog", &backlogMilliseconds, 24},
+		{"video_captured", &captureEndMicroseconds, 53},
 	} {
 		if !query.Has(field.name) {
 			continue
@@ -139,7 +143,9 @@ func ParseRequest(query url.Values) (Request, error) {
 	request.IsVideoFromZero = query.Has("video_from") && request.VideoFrom == 0
 	request.Delay = time.Duration(delayMilliseconds) * time.Millisecond
 	request.MaxBacklog = time.Duration(backlogMilliseconds) * time.Millisecond
-	return request, errors.Join(request.parseChunkParameters(query), request.parseMaxRendition(query))
+	err := errors.Join(request.parseChunkParameters(query), request.parseMaxRendition(query))
+	request.VideoAfter.CaptureEndMicroseconds = int64(captureEndMicroseconds)
+	return request, err
 }
 
 func (r *Request) parseChunkParameters(query url.Values) (err error) {
