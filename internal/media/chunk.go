@@ -12,6 +12,12 @@ import (
 // MaxChunkFrames is the largest FrameCount of a chunk from an origin. Its video chunks have one frame.
 const MaxChunkFrames = 16
 
+// ChunkEndingTime is how long chunks continue with IsEnding before whole parts replace them. Players grow their buffers in that time.
+const ChunkEndingTime = 1500 * time.Millisecond
+
+// chunkEndingFlag follows the two bits of packFlags.
+const chunkEndingFlag = 4
+
 // Chunk is a run of consecutive frames of one track that leaves the origin before their part is complete.
 // It only accelerates the part: the entry that later names the frames remains the authority.
 //
@@ -29,7 +35,9 @@ type Chunk struct {
 	// IsImmediate is true if viewers may get the chunk before it is saved: the
 	// channel has the release policy "immediate", and its host can resend.
 	IsImmediate bool
-	Session     uint64
+	// IsEnding announces that a node on this copy's path stops streaming the track within ChunkEndingTime.
+	IsEnding bool
+	Session  uint64
 	// FirstFrame is the number of the first frame, and FrameCount is at least 1.
 	FirstFrame uint64
 	FrameCount int
@@ -65,7 +73,11 @@ func (c *Chunk) End() time.Duration {
 
 // AppendHeader appends the encoding of every field except Payload. CaptureTime keeps microseconds.
 func (c *Chunk) AppendHeader(buffer []byte) []byte {
-	buffer = append(wire.AppendBytes(buffer, c.Channel), byte(c.Track), packFlags(c.IsImmediate, c.Keyframe))
+	flags := packFlags(c.IsImmediate, c.Keyframe)
+	if c.IsEnding {
+		flags |= chunkEndingFlag
+	}
+	buffer = append(wire.AppendBytes(buffer, c.Channel), byte(c.Track), flags)
 	for _, value := range [...]uint64{
 		c.Epoch, c.AccessVersion, c.Session, c.FirstFrame, uint64(c.FrameCount), c.Index, c.DiscontinuitySequence, uint64(c.InitVersion), uint64(c.Timescale),
 	} {
@@ -80,7 +92,9 @@ func (c *Chunk) AppendHeader(buffer []byte) []byte {
 // ReadChunkHeader is the inverse of Chunk.AppendHeader.
 func ReadChunkHeader(reader *wire.Reader) *Chunk {
 	chunk := &Chunk{Channel: reader.ReadString(), Track: ReadTrack(reader)}
-	chunk.IsImmediate, chunk.Keyframe = unpackFlags(reader.ReadUint8())
+	flags := reader.ReadUint8()
+	chunk.IsImmediate, chunk.Keyframe = unpackFlags(flags)
+	chunk.IsEnding = flags&chunkEndingFlag != 0
 	chunk.Epoch, chunk.AccessVersion, chunk.Session = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	chunk.FirstFrame, chunk.FrameCount = reader.ReadUvarint(), int(reader.ReadUvarint()&math.MaxInt32)
 	chunk.Index, chunk.DiscontinuitySequence = reader.ReadUvarint(), reader.ReadUvarint()

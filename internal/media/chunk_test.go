@@ -15,7 +15,7 @@ import (
 func TestEveryChunkAndNoticeRoundTrips(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		chunk := &Chunk{
-			Channel: draw[string](t), Track: drawMediaTrack(t), Epoch: draw[uint64](t), AccessVersion: draw[uint64](t), IsImmediate: draw[bool](t),
+			Channel: draw[string](t), Track: drawMediaTrack(t), Epoch: draw[uint64](t), AccessVersion: draw[uint64](t), IsImmediate: draw[bool](t), IsEnding: draw[bool](t),
 			Session: drawSession(t), FirstFrame: draw[uint64](t), FrameCount: rapid.IntRange(1, math.MaxInt32).Draw(t, "count"), Index: draw[uint64](t),
 			DiscontinuitySequence: draw[uint64](t), InitVersion: draw[uint32](t), Timescale: max(draw[uint32](t), 1), StartTicks: draw[int64](t),
 			DurationTicks: draw[int64](t), CaptureTime: GetSessionStart(drawSession(t)), Keyframe: draw[bool](t), Payload: drawBytes(t),

@@ -192,3 +192,5 @@ func (s *ageSink) PutChunk(chunk *media.Chunk) {
 }
 
 func (s *ageSink) PutPlaylist(media.Track, uint64, hls.Playlist) {}
+
+func (*ageSink) AnnounceDelay(time.Duration) {}

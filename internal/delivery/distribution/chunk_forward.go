@@ -19,10 +19,11 @@ type chunkFeed struct {
 	periods [media.TrackCount]int64
 }
 
-// hasCapacityForChunks reports whether the link has had room for all live video for a while. One that has
-// not carries whole parts, whose headers cost less, and so gives up delay before it gives up video.
+// hasCapacityForChunks reports whether the link has ample capacity, or is still announcing the end of its chunks.
+// Any other carries whole parts, whose headers cost less.
 func (sub *subscriber) hasCapacityForChunks() bool {
-	return sub.stream.now.Sub(sub.peer.verdict.Load().shedLiveVideoAt) > returnDelay
+	current := sub.peer.verdict.Load()
+	return current.hasAmpleCapacity(sub.stream.now) || sub.stream.now.Before(current.chunksUntil)
 }
 
 // isStreaming reports whether the subscriber gets the chunks of track as they arrive, and gives it a bit if so.
@@ -109,7 +110,7 @@ func (m *chunkMessage) send() bool {
 	if track.IsVideo() {
 		message, reportDrop = newVideoMessage(sub.getPriority(track, m.index), s.now), sub.getVideoDropHandler(track, m.index)
 	}
-	message.Header, message.Payload = encodeChunks(m.chunks, s.now)
+	message.Header, message.Payload = encodeChunks(m.chunks, !sub.peer.verdict.Load().hasAmpleCapacity(s.now), s.now)
 	message.OnDrop = func() {
 		if reportDrop(); !m.isRetry {
 			s.hub.changes.push(m)
@@ -153,7 +154,8 @@ func (sub *subscriber) forgetChunks() {
 }
 
 // encodeChunks returns a message with an itemChunk for each of chunks. The last one's payload is not copied.
-func encodeChunks(chunks []*heldChunk, now time.Time) (header, payload []byte) {
+// isEnding sets media.Chunk.IsEnding in all of them.
+func encodeChunks(chunks []*heldChunk, isEnding bool, now time.Time) (header, payload []byte) {
 	const chunkHeaderSize = 80
 	last, size := len(chunks)-1, 0
 	for _, held := range chunks {
@@ -162,6 +164,10 @@ func encodeChunks(chunks []*heldChunk, now time.Time) (header, payload []byte) {
 	header = newItemHeader(now, size-len(chunks[last].Payload))
 	for position, held := range chunks {
 		outgoing := item{itemType: itemChunk, chunk: held.Chunk, payload: held.Payload}
+		if isEnding {
+			outgoing.chunk = new(*held.Chunk)
+			outgoing.chunk.IsEnding = true
+		}
 		if held.isSaved {
 			outgoing.flags = flagSaved
 		}

@@ -47,7 +47,9 @@ func (d *delivery) deliverChunks(track media.Track) {
 			return
 		}
 		cursor.frame = chunk.EndFrame()
-		s.meter.measureChunk(chunk)
+		if s.meter.measureChunk(chunk); held.IsEnding {
+			d.endingAge = max(d.endingAge, s.now.Sub(chunk.CaptureTime))
+		}
 		d.subscription.sink.PutChunk(chunk)
 	}
 }
@@ -59,4 +61,17 @@ func (d *delivery) mayRelease(held *heldChunk) bool {
 	continuesEntry := generation == media.GenerationOf(entry.Index) && held.DiscontinuitySequence == entry.DiscontinuitySequence &&
 		!entry.EndOfShow && held.Start() <= entry.End()+maxChunkLead
 	return held.isReleased() && hasAccess && continuesEntry
+}
+
+// announceEnding tells the Sink how much older the first frame of entry is now than the ending chunks were.
+// The increase never falls during one announcement, since the last chunks can be as late as their part.
+func (d *delivery) announceEnding(entry *media.IndexEntry) {
+	if d.endingAge == 0 {
+		d.announcedIncrease = 0
+		return
+	}
+	d.announcedIncrease, d.endingAge = max(d.announcedIncrease, d.stream.now.Sub(entry.CaptureTime)-d.endingAge), 0
+	if d.announcedIncrease > 0 {
+		d.subscription.sink.AnnounceDelay(d.announcedIncrease)
+	}
 }

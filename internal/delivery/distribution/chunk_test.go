@@ -166,12 +166,12 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 	})
 }
 
-func TestMoveToWholePartsRaisesTheDelayGradually(t *testing.T) {
+func TestMoveToLongerChunksRaisesTheDelayGradually(t *testing.T) {
 	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)
 		v := s.startViewer("b-edge-0", testChannel, topDemand)
 		time.Sleep(2 * time.Second)
-		s.setAssignment(plan.Assignment{Cut: plan.CutAllRegional, ChunkMilliseconds: plan.WholeParts}, false)
+		s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, ChunkMilliseconds: plan.WholeParts - 1}, false)
 		time.Sleep(10 * time.Second)
 		var previous time.Duration
 		for first := uint64(partsPerSegment); first+partsPerSegment < h.newest.Load(); first += partsPerSegment {
@@ -179,8 +179,50 @@ func TestMoveToWholePartsRaisesTheDelayGradually(t *testing.T) {
 			require.LessOrEqual(t, age, cmp.Or(previous, age)+2*chunkInterval, "age from part %d on", first)
 			previous = max(previous, age)
 		}
-		require.Greater(t, previous, partDuration+chunkDelay)
+		require.Greater(t, previous, partDuration+chunkDelay-2*chunkInterval)
 		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
+	})
+}
+
+// requireAnnouncedEnd checks that the chunks have ended, that the viewer had time to grow its buffer
+// before, and that it was told by how much later the frames of track come in whole parts.
+func (v *viewer) requireAnnouncedEnd(track media.Track, streamedIndex, wholeIndex uint64) {
+	v.t.Helper()
+	increase := v.getMaxFrameAge(track, wholeIndex, wholeIndex) - v.getMaxFrameAge(track, streamedIndex, streamedIndex)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	require.Greater(v.t, time.Since(v.chunkAt), time.Second)
+	require.False(v.t, v.announcedAt.IsZero(), "the end was not announced")
+	require.GreaterOrEqual(v.t, v.chunkAt.Sub(v.announcedAt), media.ChunkEndingTime-partDuration-2*TickInterval)
+	require.InDelta(v.t, increase, v.announcedIncrease, float64(chunkInterval/2))
+}
+
+func TestMoveToWholePartsIsAnnouncedAtEveryNodeOfTheSite(t *testing.T) {
+	simulateChunks(t, 2, func(s *simulation) {
+		h := s.startHost(testChannel)
+		viewers := []*viewer{s.startViewer("b-edge-0", testChannel, topDemand), s.startViewer("b-edge-1", testChannel, topDemand)}
+		time.Sleep(2 * time.Second)
+		streamedIndex := h.newest.Load() - 1
+		s.setAssignment(plan.Assignment{Cut: plan.CutAfterPackage, ChunkMilliseconds: plan.WholeParts}, false)
+		time.Sleep(4 * time.Second)
+		for _, v := range viewers {
+			v.requireAnnouncedEnd(topTrack, streamedIndex, h.newest.Load()-2)
+			v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
+		}
+	})
+}
+
+func TestLinkThatStartsToShedAnnouncesTheEndOfItsChunks(t *testing.T) {
+	simulateChunks(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("a-edge-0", testChannel, Demand{Tracks: newTrackSet(topTrack, lowTrack)})
+		time.Sleep(2 * time.Second)
+		streamedIndex := h.newest.Load() - 1
+		for _, node := range s.members.Nodes {
+			s.updateLink(node.Name, "a-edge-0", func(link *simulatedLink) { link.videoBitsPerSecond = 200_000 })
+		}
+		time.Sleep(4 * time.Second)
+		v.requireAnnouncedEnd(lowTrack, streamedIndex, h.newest.Load()-2)
 	})
 }
 
@@ -287,7 +329,7 @@ func TestChunksOfADeposedOriginAreNotReleased(t *testing.T) {
 				chunk.Channel, chunk.Epoch = testChannel, 1
 				chunk.Payload[len(chunk.Payload)-1]++
 				s.hubs[TierReplica]["a-0"].OnChunk(chunk)
-				header, payload := encodeChunks([]*heldChunk{{Chunk: chunk}}, time.Now())
+				header, payload := encodeChunks([]*heldChunk{{Chunk: chunk}}, false, time.Now())
 				s.hubs[TierEdge]["a-edge-0"].handleItems("a-1", header, payload)
 			}
 		}

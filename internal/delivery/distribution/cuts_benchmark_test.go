@@ -235,3 +235,5 @@ func (s *timingSink) takeAges() (ages []time.Duration) {
 	ages, s.ages = s.ages, nil
 	return ages
 }
+
+func (*timingSink) AnnounceDelay(time.Duration) {}

@@ -20,6 +20,8 @@ type delivery struct {
 	// lastEntry is the newest entry that is delivered, or nil.
 	lastEntry *media.IndexEntry
 	cursors   [media.TrackCount]frameCursor
+	// endingAge is the highest age of the chunks with IsEnding since lastEntry, or 0. announcedIncrease follows from it.
+	endingAge, announcedIncrease time.Duration
 	// retained are the tracks that were demanded when upstream shed them. Their
 	// viewers leave, but they stay demanded until withdrawalTime after shedAt,
 	// the last entry without them. A link would otherwise seem to have room for them.
@@ -87,6 +89,7 @@ func (d *delivery) deliverRows() {
 			unavailable = r.shed&^s.route.primary.resuming | withdrawn
 		}
 		d.subscription.available.Store(uint32(getAvailable(renditions, unavailable, s.need.demanded)))
+		d.announceEnding(r.entry)
 		sink.PutEntry(r.entry, audio)
 		for track := range d.demand.Playlists.All() {
 			if r.playlists != nil && r.playlists[track].Gzip != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
@@ -74,6 +75,8 @@ type verdict struct {
 	queuedAt time.Time
 	// shedLiveVideoAt is when shedsLiveVideo last held.
 	shedLiveVideoAt time.Time
+	// chunksUntil is media.ChunkEndingTime after hasAmpleCapacity last held, or zero once the link has shed a lowest rendition.
+	chunksUntil time.Time
 	// isDraining, isIsolated and isImpaired are the peer's own reports.
 	isDraining, isIsolated, isImpaired bool
 	// watchedAt is when polling began. The last failure lasted from failedFrom to failedUntil.
@@ -90,6 +93,11 @@ func (v *verdict) shedsLowestRendition() bool {
 
 // shedsLiveVideo reports whether the link to the peer lacks capacity for the live parts of watched renditions.
 func (v *verdict) shedsLiveVideo() bool { return v.Cutoff < bandDetour.getFirstPriority() }
+
+// hasAmpleCapacity reports whether the link to the peer has had room for all live video for a while.
+func (v *verdict) hasAmpleCapacity(now time.Time) bool {
+	return now.Sub(v.shedLiveVideoAt) > returnDelay
+}
 
 // isInboundFull reports whether the peer sheds anything towards this node, and so transport.RedundantAudio.
 func (v *verdict) isInboundFull() bool { return v.PeerCutoff != transport.NoCutoff }
@@ -167,6 +175,11 @@ func (p *peer) evaluateHealth(now time.Time) {
 	}
 	if !p.isSelf() && next.shedsLiveVideo() {
 		next.shedLiveVideoAt = now
+	}
+	if next.hasAmpleCapacity(now) {
+		next.chunksUntil = now.Add(media.ChunkEndingTime)
+	} else if next.shedsLowestRendition() {
+		next.chunksUntil = time.Time{}
 	}
 	next.peakQueue = max(next.RTT-next.MinRTT, next.peakQueue-next.peakQueue/(time.Second/TickInterval))
 	if lateStreamDivisor*p.lateCount.Load() <= p.primaryCount.Load() || p.hub.isBacklogged.Load() {

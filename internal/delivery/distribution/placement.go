@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -26,9 +27,9 @@ const (
 	switchTime        = time.Second
 	maxWithdrawalTime = time.Minute
 	// Chunks grow by lengtheningStep in each lengtheningInterval. Players hold only about 100 ms,
-	// and build a longer buffer at that pace. They would stall at a single step.
-	lengtheningStep     = 25 * time.Millisecond
-	lengtheningInterval = time.Second
+	// and build a longer buffer at that pace. The step to whole parts is announced instead.
+	lengtheningStep     = 50 * time.Millisecond
+	lengtheningInterval = 1500 * time.Millisecond
 )
 
 // placement is the cut and the chunk length of a stream on an edge node.
@@ -44,6 +45,8 @@ type placement struct {
 	// chunkLength follows that of target. It last grew at lengthenedAt.
 	chunkLength  time.Duration
 	lengthenedAt time.Time
+	// endingSince is when the chunks began to announce their end, or zero.
+	endingSince time.Time
 	// isPending is set until the planned assignment is active.
 	isPending bool
 	// leftAt has the time at which the stream last left each cut.
@@ -107,13 +110,23 @@ func (p *placement) update() {
 }
 
 func (p *placement) updateChunkLength() {
-	s, target := p.stream, p.target.GetChunkLength()
-	if target <= p.chunkLength || s.need.streamed == 0 {
+	s, target, endingSince := p.stream, p.target.GetChunkLength(), p.endingSince
+	switch p.endingSince = (time.Time{}); {
+	case target <= p.chunkLength || s.need.streamed == 0 || !s.route.isFedByRelay():
 		p.chunkLength = target
-	} else if s.now.Sub(p.lengthenedAt) >= lengtheningInterval {
-		p.chunkLength, p.lengthenedAt = min(p.chunkLength+lengtheningStep, target), s.now
+	case p.target.IsStreamed():
+		if s.now.Sub(p.lengthenedAt) >= lengtheningInterval {
+			p.chunkLength, p.lengthenedAt = min(p.chunkLength+lengtheningStep, target), s.now
+		}
+	case endingSince.IsZero() || s.now.Sub(endingSince) < media.ChunkEndingTime:
+		p.endingSince = cmp.Or(endingSince, s.now)
+	default:
+		p.chunkLength = target
 	}
 }
+
+// isEnding reports whether the plan is about to replace the stream's chunks by whole parts.
+func (p *placement) isEnding() bool { return !p.endingSince.IsZero() }
 
 // isWithdrawalOver reports whether the viewers of the withdrawn tracks have been able to leave them without a gap.
 func (p *placement) isWithdrawalOver() bool {

@@ -14,6 +14,9 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	s.meter.measureArrival(received, isPrimary)
 	switch {
 	case received.itemType == itemChunk:
+		if s.placement.isEnding() {
+			received.chunk.IsEnding = true
+		}
 		if s.putChunk(received.chunk, received.has(flagSaved)); !received.has(flagContinued) {
 			s.publishChunks(received.track)
 		}

@@ -457,6 +457,15 @@ type viewer struct {
 	nextFrames [media.TrackCount]uint64
 	// frameAges has the time from the capture of each frame that came in a chunk to its delivery.
 	frameAges map[frameKey]time.Duration
+	// AnnounceDelay was first called at announcedAt, and last with announcedIncrease. The last chunk came at chunkAt.
+	announcedAt, chunkAt time.Time
+	announcedIncrease    time.Duration
+}
+
+func (v *viewer) AnnounceDelay(increase time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.announcedAt, v.announcedIncrease = cmp.Or(v.announcedAt, time.Now()), increase
 }
 
 type frameKey struct {
@@ -488,7 +497,7 @@ func (v *viewer) PutChunk(chunk *media.Chunk) {
 	assert.True(v.t, bytes.Equal(encodeFrames(chunk.Track, chunk.Index, chunk.FirstFrame, chunk.FrameCount), chunk.Payload), "bytes of %s/%d", chunk.Track, chunk.FirstFrame)
 	assert.Equal(v.t, v.entries[len(v.entries)-1].Session, chunk.Session)
 	assert.Equal(v.t, v.nextFrames[chunk.Track], chunk.FirstFrame, "first frame of a chunk of %s", chunk.Track)
-	v.nextFrames[chunk.Track] = chunk.EndFrame()
+	v.nextFrames[chunk.Track], v.chunkAt = chunk.EndFrame(), time.Now()
 	if !chunk.IsImmediate {
 		// No follower has flushed the chunk's last frame any sooner.
 		assert.GreaterOrEqual(v.t, time.Since(chunk.CaptureTime)-(chunk.End()-chunk.Start())+chunkInterval/2, regionDelay, "age of a saved chunk")

@@ -3,6 +3,7 @@ package distribution
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
@@ -25,6 +26,9 @@ type Sink interface {
 	// follows the previous chunk, or the track's newest part that is delivered or not present.
 	// Chunks can stop at any time, and every part is delivered whole all the same.
 	PutChunk(chunk *media.Chunk)
+	// AnnounceDelay states that frames will arrive later by increase, because whole parts replace
+	// the chunks within media.ChunkEndingTime. It is repeated before each entry until they do.
+	AnnounceDelay(increase time.Duration)
 	// PutPlaylist delivers the playlist that ends at index, right after that
 	// entry. It is not called for entries that were already old on arrival.
 	PutPlaylist(track media.Track, index uint64, playlist hls.Playlist)

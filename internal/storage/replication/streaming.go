@@ -27,24 +27,52 @@ func (m *Machine) updateStreamingShare(elapsed time.Duration) {
 	}
 }
 
-// GetStreamingShare returns the share of the channels for which HasStreamingCapacity holds.
+// GetStreamingShare returns the share of the channels that have CapacityAmple.
 func (m *Machine) GetStreamingShare() float64 { return 1 - m.unstreamedShare }
 
-// HasStreamingCapacity reports whether this node has the CPU time and the disk for the chunks of channel.
-func (m *Machine) HasStreamingCapacity(channel string) bool {
-	return m.unstreamedShare == 0 || float64(getShedKey(channel))/(math.MaxUint16+1) < m.GetStreamingShare()
+// StreamingCapacity is the room that a node or a link has for chunks.
+type StreamingCapacity uint8
+
+const (
+	// CapacityAmple allows chunks.
+	CapacityAmple StreamingCapacity = iota
+	// CapacityScarce allows them for as long as it takes to announce their end.
+	CapacityScarce
+	// CapacityExhausted ends them at once, because they would displace audio or the last video.
+	CapacityExhausted
+)
+
+// GetStreamingCapacity returns the CPU time and the disk that this node has for the chunks of channel.
+func (m *Machine) GetStreamingCapacity(channel string) StreamingCapacity {
+	switch {
+	case m.unstreamedShare == 0 || float64(getShedKey(channel))/(math.MaxUint16+1) < m.GetStreamingShare():
+		return CapacityAmple
+	case m.isShedding(), m.node.DiskFull, m.node.RefusesChunks:
+		return CapacityExhausted
+	}
+	return CapacityScarce
 }
 
-// ListStreamingPeers appends the other replicas of a stream that answer, and whose links have room for chunks.
-func (m *Machine) ListStreamingPeers(names []string, id StreamID) []string {
+// StreamingPeer is another replica of a stream, and the capacity of the link to it.
+type StreamingPeer struct {
+	Name     string
+	Capacity StreamingCapacity
+}
+
+// ListStreamingPeers appends the other replicas of a stream that answer, and whose links are not exhausted.
+func (m *Machine) ListStreamingPeers(peers []StreamingPeer, id StreamID) []StreamingPeer {
 	if s := m.streams[id]; s != nil && s.isVoter() {
 		for _, other := range s.peers {
-			if !other.Silent && !other.Congested && !s.isExcluded(other) {
-				names = append(names, other.name)
+			switch {
+			case other.Silent, other.Congested && other.AudioOnly, s.isExcluded(other):
+			case other.Congested:
+				peers = append(peers, StreamingPeer{other.name, CapacityScarce})
+			default:
+				peers = append(peers, StreamingPeer{other.name, CapacityAmple})
 			}
 		}
 	}
-	return names
+	return peers
 }
 
 // AdmitsChunks reports whether this replica would accept a proposal of epoch from the node called from.

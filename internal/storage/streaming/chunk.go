@@ -40,21 +40,29 @@ func (m *Machine) AppendChunks(chunks []*media.SourceChunk, renditions media.Tra
 	if s == nil {
 		return
 	}
-	m.peerNames = m.replication.ListStreamingPeers(m.peerNames[:0], s.id)
+	m.livePeers = m.replication.ListStreamingPeers(m.livePeers[:0], s.id)
+	peers := make([]*peer, 0, replication.MaxReplicas)
+	for _, other := range s.peers {
+		position := slices.IndexFunc(m.livePeers, func(live replication.StreamingPeer) bool { return live.Name == other.name })
+		if position >= 0 && other.ending.update(m.now, m.livePeers[position].Capacity) {
+			peers = append(peers, other)
+		}
+	}
 	for _, chunk := range chunks {
-		m.appendChunk(s, chunk, replication.RankTrack(chunk.Track, renditions))
+		m.appendChunk(s, markChunk(chunk, s.ending.isAnnounced), peers, replication.RankTrack(chunk.Track, renditions))
 	}
 }
 
-func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, rank uint8) {
+func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer, rank uint8) {
 	isNeededHere := s.tracks.Contains(chunk.Track)
 	receivers := make([]*peer, 0, replication.MaxReplicas)
-	for _, other := range s.peers {
+	for _, other := range peers {
 		// This node's hub needs a flush on either follower.
-		if slices.Contains(m.peerNames, other.name) && (other.tracks.Contains(chunk.Track) || isNeededHere && !chunk.IsImmediate) {
+		if other.tracks.Contains(chunk.Track) || isNeededHere && !chunk.IsImmediate {
 			receivers = append(receivers, other)
 		}
 	}
+	losesEveryFollower := true
 	if len(receivers) > 0 {
 		held := &heldChunk{SourceChunk: chunk, encoded: chunk.Encode(), arrivedAt: m.now}
 		chunk.Payload = held.encoded[len(held.encoded)-len(chunk.Payload):]
@@ -62,14 +70,18 @@ func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, rank uint8) {
 			return
 		}
 		message := replication.NewMediaMessage(chunk.Channel, chunk.Track, rank, m.effects.Now())
-		message.Kind, message.Header, message.Payload = LinkKind, chunkHeader, held.encoded
+		message.Kind, message.Header = LinkKind, chunkHeader
 		for _, other := range receivers {
+			if message.Payload = held.encoded; other.ending.isAnnounced {
+				message.Payload = markChunk(chunk, true).Encode()
+			}
 			m.effects.Send(other.name, message)
 			extendNotice(&other.sent, &chunk.Chunk)
+			losesEveryFollower = losesEveryFollower && other.ending.isAnnounced
 		}
 	}
 	if isNeededHere && (chunk.IsImmediate || len(receivers) > 0) {
-		m.effects.OnChunk(&chunk.Chunk)
+		m.effects.OnChunk(&markChunk(chunk, losesEveryFollower && !chunk.IsImmediate).Chunk)
 	}
 }
 
@@ -85,7 +97,7 @@ func (m *Machine) receiveChunk(from string, encoded []byte) error {
 	}
 	// A chunk that is not admitted still completes references, and the replica refuses those itself.
 	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) && (chunk.IsImmediate || m.writeChunk(s, held)) && s.tracks.Contains(chunk.Track) {
-		m.effects.OnChunk(&chunk.Chunk)
+		m.effects.OnChunk(&markChunk(chunk, s.ending.isAnnounced).Chunk)
 	}
 	m.retryParked(s, chunk.Track)
 	return nil

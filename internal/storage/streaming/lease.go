@@ -22,18 +22,18 @@ type lease struct {
 
 // SetDemand states which tracks of a stream this node's hub needs as chunks. Repeat it with each entry while there are any.
 func (m *Machine) SetDemand(id replication.StreamID, tracks media.TrackSet) {
-	if !m.replication.HasStreamingCapacity(id.Channel) {
-		tracks = 0
-	}
 	if tracks == 0 && m.streams[id] == nil {
 		return
 	}
 	s := m.getOrAddStream(id)
+	if !m.hasCapacity(s) {
+		tracks = 0
+	}
 	isDue := tracks != s.tracks || tracks != 0 && m.now >= s.leaseSentAt+leaseRenewalInterval
 	if s.lease = (lease{tracks, m.now + leaseDuration}); isDue {
-		s.leaseSentAt, m.peerNames = m.now, m.replication.ListStreamingPeers(m.peerNames[:0], id)
-		for _, name := range m.peerNames {
-			m.sendLease(name, s, false)
+		s.leaseSentAt, m.livePeers = m.now, m.replication.ListStreamingPeers(m.livePeers[:0], id)
+		for _, other := range m.livePeers {
+			m.sendLease(other.Name, s, false)
 		}
 		m.effects.OnDemand(id, m.ListStreamedTracks(id))
 	}
@@ -46,7 +46,7 @@ func (m *Machine) receiveLease(from string, id replication.StreamID, tracks medi
 		sender = &peer{name: from}
 		s.peers = append(s.peers, sender)
 	}
-	if sender.lease = (lease{tracks, m.now + leaseDuration}); !isAnswer && tracks != 0 && m.replication.HasStreamingCapacity(id.Channel) {
+	if sender.lease = (lease{tracks, m.now + leaseDuration}); !isAnswer && tracks != 0 && m.hasCapacity(s) {
 		m.sendLease(from, s, true)
 	}
 	m.effects.OnDemand(id, m.ListStreamedTracks(id))
@@ -65,7 +65,7 @@ func (m *Machine) expireLeases(s *stream) {
 // ListStreamedTracks returns the tracks of a stream that this node should stream if it is the origin.
 func (m *Machine) ListStreamedTracks(id replication.StreamID) media.TrackSet {
 	s := m.streams[id]
-	if s == nil || !m.replication.HasStreamingCapacity(id.Channel) {
+	if s == nil || !m.hasCapacity(s) {
 		return 0
 	}
 	tracks := s.tracks

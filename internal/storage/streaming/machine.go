@@ -31,8 +31,8 @@ type Effects interface {
 
 // Replication is what a Machine reads of the node's *replication.Machine.
 type Replication interface {
-	ListStreamingPeers(names []string, id replication.StreamID) []string
-	HasStreamingCapacity(channel string) bool
+	ListStreamingPeers(peers []replication.StreamingPeer, id replication.StreamID) []replication.StreamingPeer
+	GetStreamingCapacity(channel string) replication.StreamingCapacity
 	AdmitsChunks(id replication.StreamID, from string, epoch uint64) bool
 }
 
@@ -51,8 +51,8 @@ type Machine struct {
 	unflushed    []logWrite
 	// parked has the references whose chunks have not arrived, oldest first.
 	parked []*reference
-	// peerNames and rebuildChunks are buffers.
-	peerNames     []string
+	// livePeers and rebuildChunks are buffers.
+	livePeers     []replication.StreamingPeer
 	rebuildChunks []*media.Chunk
 }
 
@@ -62,7 +62,9 @@ type stream struct {
 	// lease is the demand of this node's hub, which the peers were told at leaseSentAt.
 	lease
 	leaseSentAt time.Duration
-	peers       []*peer
+	// ending follows the capacity of this node.
+	ending ending
+	peers  []*peer
 	// held has the chunks of each track that no saved part is known to have, in order of arrival.
 	held [media.TrackCount][]*heldChunk
 	// flushedByOrigin has the frames that the origin has lately flushed, which may not have arrived.
@@ -75,6 +77,8 @@ type stream struct {
 type peer struct {
 	name string
 	lease
+	// ending follows the capacity of the link to the peer.
+	ending ending
 	// sent has the latest consecutive frames that the peer was sent.
 	sent media.ChunkNotice
 	// proposals has the recent ones that the peer was sent as references, oldest first.

@@ -23,24 +23,29 @@ func drawTrack(t *rapid.T) media.Track { return draw[media.Track](t) % media.Tra
 
 // environment is the Effects and Replication of a node with one peer.
 type environment struct {
-	sent   []link.Message
-	demand map[replication.StreamID]media.TrackSet
+	sent                       []link.Message
+	chunks                     []*media.Chunk
+	nodeCapacity, linkCapacity replication.StreamingCapacity
+	demand                     map[replication.StreamID]media.TrackSet
 }
 
 func (e *environment) Send(_ string, message link.Message) { e.sent = append(e.sent, message) }
 func (*environment) Now() time.Time                        { return time.Time{} }
 func (*environment) Write(uint64, []byte) bool             { return true }
 func (*environment) Deliver(string, []byte, []byte)        {}
-func (*environment) OnChunk(*media.Chunk)                  {}
+func (e *environment) OnChunk(chunk *media.Chunk)          { e.chunks = append(e.chunks, chunk) }
 func (*environment) OnChunksSaved(*media.ChunkNotice)      {}
-func (*environment) HasStreamingCapacity(string) bool      { return true }
+
+func (e *environment) GetStreamingCapacity(string) replication.StreamingCapacity {
+	return e.nodeCapacity
+}
 
 func (e *environment) OnDemand(id replication.StreamID, tracks media.TrackSet) { e.demand[id] = tracks }
 
 func (*environment) AdmitsChunks(replication.StreamID, string, uint64) bool { return true }
 
-func (*environment) ListStreamingPeers(names []string, _ replication.StreamID) []string {
-	return append(names, "peer")
+func (e *environment) ListStreamingPeers(peers []replication.StreamingPeer, _ replication.StreamID) []replication.StreamingPeer {
+	return append(peers, replication.StreamingPeer{Name: "peer", Capacity: e.linkCapacity})
 }
 
 func newTestMachine() (*Machine, *environment) {

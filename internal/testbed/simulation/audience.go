@@ -78,6 +78,8 @@ func (a *audience) PutChunk(chunk *media.Chunk) {
 	stream.nextFrame, stream.receivedAt, stream.age = chunk.EndFrame(), w.scheduler.now, a.edge.node.Now().Sub(chunk.CaptureTime)
 }
 
+func (*audience) AnnounceDelay(time.Duration) {}
+
 func (a *audience) PutPlaylist(media.Track, uint64, hls.Playlist) {}
 
 // findTracks returns the tracks that a viewer has of the part that is age old.
