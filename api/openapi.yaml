@@ -636,7 +636,7 @@ components:
         strategy: {$ref: "#/components/schemas/Strategy"}
         pin: {$ref: "#/components/schemas/Pin"}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
-    Strategy: {type: string, enum: ["", all-edge, all-regional, most-popular-first], description: Empty selects the solver.}
+    Strategy: {type: string, enum: ["", all-edge, all-regional, most-popular-first, shortest-budget-first], description: Empty selects the solver.}
     Moves:
       type: array
       items:

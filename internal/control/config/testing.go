@@ -17,6 +17,7 @@ var safeguards = []string{
 	"placement_dwell",
 	"placement_entry_band",
 	"placement_entry_cap",
+	"placement_entry_form",
 	"placement_link_damping",
 	"placement_move_cost",
 	"placement_move_limit",

@@ -61,9 +61,7 @@ func (s *siteState) updateGrowth() float64 {
 	}
 	count := float64(len(s.feeds))
 	s.feedCount.update(count, smoothingWeight)
-	// An average trails a constant growth by this many rounds.
-	const lag = (1 - smoothingWeight) / smoothingWeight
-	return max(count-s.feedCount.value-math.Sqrt(count)/3, 0) / lag
+	return max(count-s.feedCount.value-math.Sqrt(count)/3, 0) / smoothingLag
 }
 
 // setReserve reserves the lowest rendition of the feeds that growth or chance may

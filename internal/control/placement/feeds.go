@@ -22,7 +22,8 @@ func (p *Planner) ensureFeed(id, site string) *feedState {
 	feed := p.feeds[site][id]
 	if feed == nil {
 		_, hasEntryCap := p.plan.FindEntryRule(id, site)
-		feed = &feedState{channel: channel, siteName: site, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}, isPlaced: !hasEntryCap}
+		_, hasEntryForm := p.plan.FindEntryForms(id, site)
+		feed = &feedState{channel: channel, siteName: site, Feed: Feed{Channel: &channel.Channel, Current: p.plan.Lookup(id, site)}, isPlaced: !hasEntryCap && !hasEntryForm}
 		if p.feeds[site] == nil {
 			p.feeds[site] = map[string]*feedState{}
 		}

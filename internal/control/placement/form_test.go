@@ -51,7 +51,7 @@ func TestEveryFeedIsStreamedWhileEdgeCPUIsAmple(t *testing.T) {
 	require.Empty(t, s.moves)
 	feed := s.planner.DescribeChannel("ch0").Sites[0]
 	require.Zero(t, feed.ChunkMilliseconds)
-	require.InDelta(t, -300*30*chunkWriteCPU, feed.Gain.EdgeCPU, 0.02)
+	require.InDelta(t, -300*25*chunkWriteCPU*s.planner.sites["a"].CPUFactor, feed.Gain.EdgeCPU, 0.02)
 	require.Len(t, feed.Forms, len(solverForms))
 }
 

@@ -14,8 +14,12 @@ import (
 const (
 	// smoothingWeight is the weight of one round in each average.
 	smoothingWeight = 0.2
+	// An average trails a constant growth by smoothingLag rounds.
+	smoothingLag = (1 - smoothingWeight) / smoothingWeight
 	// forecastHorizon is the time from a move until its forecast is checked.
 	forecastHorizon = 15 * time.Second
+	// settlingTime covers an announced change of form, and the time for which players remember earlier arrivals.
+	settlingTime = 8 * time.Second
 )
 
 // measure updates every estimate from the current reports and sets p.snapshot.
@@ -50,16 +54,18 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		}
 		site.updateFault()
 		site.updateTransit(weight)
-		site.updateSwitchRate(weight)
+		site.updateLeads(now, weight)
 		site.Feeds = site.Feeds[:0]
 		for _, feed := range site.feeds {
 			feed.describe(&site.Site)
 			site.Feeds = append(site.Feeds, feed.Feed)
 			p.checkPrediction(now, site, feed, &predictionError)
 		}
+		site.updateResiduals(now)
 		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
 		if growth := site.updateGrowth(); !p.testing.IsDisabled(SafeguardReserve) {
 			snapshot.setReserve(&site.Site, growth)
+			site.setCPUReserve(site.updateViewerGrowth())
 		}
 		snapshot.Sites, p.plannedSites = append(snapshot.Sites, site.Site), append(p.plannedSites, site)
 	}
@@ -102,6 +108,7 @@ func (p *Planner) updateChannel(now time.Time, channel *channelState, inputs Inp
 	channel.Budget, channel.pin, channel.SiteCount = toMilliseconds(cluster.DefaultBudget), cmp.Or(pin, inputs.Policy.Pin), 0
 	if record != nil {
 		channel.Budget, channel.Priority = toMilliseconds(cmp.Or(record.Budget, cluster.DefaultBudget)), record.Priority
+		channel.Region, channel.IsImmediate = record.Region, record.GetRelease() == cluster.ReleaseImmediate
 	}
 	hasMoved := false
 	for _, feed := range channel.feeds {

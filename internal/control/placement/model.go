@@ -13,8 +13,8 @@ const (
 	partDuration = 200
 	// frameDuration is that of 30 frames a second.
 	frameDuration = 1000.0 / 30
-	// Our players play playerMargin after the latest arrival that they have seen.
-	playerMargin = 100
+	// Our players play playerMargin after the latest arrival that they have seen, or immediateMargin with cluster.ReleaseImmediate.
+	playerMargin, immediateMargin = 100, 50
 	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
@@ -23,9 +23,9 @@ const (
 const (
 	// trackCPU is the cores that receiving or sending the parts of one track takes.
 	trackCPU = 1.5e-4
-	// chunkCPU is the further cost of one chunk a second on a link, and chunkWriteCPU that of writing it to one viewer.
+	// chunkCPU is the further cost of one chunk a second on a link, and chunkWriteCPU that of one further write a second to one viewer.
 	chunkCPU      = 20e-6
-	chunkWriteCPU = 14e-6
+	chunkWriteCPU = 17e-6
 	// chunkOverheadBitrate covers the headers of a track's frames in chunks.
 	chunkOverheadBitrate = 18000
 	// bitCPU is the further cost of one bit/s.
@@ -131,7 +131,7 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) 
 	streamedShare := min(pushViewers, form.getChunkRate(), 1)
 	streamedCount := streamedShare * (served.watchedCount + 1)
 	linkCPU := (videoCount+1)*trackCPU + bitrate*bitCPU + streamedCount*form.getChunkRate()*chunkCPU
-	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU+pushViewers*form.getChunkRate()*chunkWriteCPU, linkCPU
+	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU+pushViewers*form.getWriteRate(site.WriteInterval)*chunkWriteCPU, linkCPU
 	tracks := feed.countStageTracks(served, cut)
 	for stage, count := range tracks {
 		if !cut.IsRegional(plan.Stage(stage)) {
@@ -142,6 +142,7 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) 
 			use[dimensionCPU] += streamedCount * s.StageCosts[stage] // The edge packages what it rebuilds from chunks.
 		}
 	}
+	use[dimensionCPU] *= site.CPUFactor
 	use[dimensionMemory] = bitrate / 8 * heldSeconds
 	bitrate += (videoCount+1)*trackOverheadBitrate + streamedCount*chunkOverheadBitrate
 	if cut.IsRegional(plan.StageManifest) {
@@ -170,15 +171,42 @@ type playout struct{ push, hls, hlsShare float64 }
 
 // computePlayout returns the delays in form if the site can serve a part at readyAge.
 func (f *Feed) computePlayout(readyAge float64, form Form) playout {
-	arrival := readyAge + f.LastMileRoundTrip/2
+	arrival, margin := readyAge+f.LastMileRoundTrip/2, float64(playerMargin)
+	if f.Channel.IsImmediate {
+		margin = immediateMargin
+	}
 	return playout{
-		push: arrival + form.getFillTime() + max(playerMargin, f.PlayerBuffer-getForm(f.Current).getFillTime()),
+		push: arrival + form.getFillTime() + max(margin, f.PlayerBuffer-getForm(f.Current).getFillTime()),
 		hls:  arrival + partDuration + hlsHoldBack, hlsShare: f.HLSShare,
 	}
 }
 
+// modelPlayout returns the delays in form, before Site.Residuals.
+func (f *Feed) modelPlayout(site *Site, form Form) playout {
+	delays := f.computePlayout(f.Upstream+site.Transit, form)
+	if delays.push -= f.Jitter; form.isStreamed() {
+		delays.push -= f.Lead
+	}
+	return delays
+}
+
+// predictPlayout returns the delays of the median viewer in form.
 func (f *Feed) predictPlayout(site *Site, form Form) playout {
-	return f.computePlayout(f.Upstream+site.Transit, form)
+	delays := f.modelPlayout(site, form)
+	delays.push += site.Residuals.findMedian()
+	return delays
+}
+
+// predictLateShare returns the expected fraction of the viewing time in form whose delay exceeds budget.
+// A recent rise of the delay is taken to be as likely to end as to last, so a short fault gives no feed up.
+func (f *Feed) predictLateShare(site *Site, form Form, budget float64) float64 {
+	delays := f.modelPlayout(site, form)
+	slack := budget - delays.push
+	share := (1 - f.HLSShare) * (site.Residuals.getShareAbove(slack) + site.Residuals.getShareAbove(slack+f.Surge)) / 2
+	if delays.hls > budget {
+		share += f.HLSShare
+	}
+	return share
 }
 
 // computeLateShare returns the fraction of viewers whose delay exceeds budget.
@@ -206,19 +234,13 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	option, isMove := solver.Option{Use: s.predictUse(site, feed, served, form)}, form != getForm(feed.Current)
 	weight := feed.getWeight()
 	budget := feed.Channel.Budget
-	if isMove {
+	if form.ChunkMilliseconds > feed.Current.ChunkMilliseconds {
 		budget -= s.EntryBand
 	}
-	delays := feed.predictPlayout(site, form)
 	// Only the delay that the best form would not have is a cost.
-	viewerCost := (1-delays.hlsShare)*(form.getFillTime()-frameDuration) + served.capPenalty
+	viewerCost := (1-feed.HLSShare)*(form.getFillTime()-frameDuration) + served.capPenalty
 	if assignment.RenditionCap < plan.AudioOnly {
-		viewerCost += latePenalty * delays.computeLateShare(budget)
-	}
-	if assignment.Cut.IsRegional(plan.StageFilter) && served.allowedCount > 1 {
-		// A switch to a rendition that nobody watches is late by one round trip.
-		unwatchedShare := min((served.allowedCount-served.watchedCount)/(served.allowedCount-1), 1)
-		viewerCost += latePenalty * site.SwitchRate * site.RoundTrip / 1000 * unwatchedShare
+		viewerCost += latePenalty * feed.predictLateShare(site, form, budget)
 	}
 	option.Cost = weight*viewerCost + option.Use.Dot(&floorPrices)
 	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {

@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// usableShare of each limit is planned. The rest is for moves and bursts.
+	// usableShare of each limit is planned. The rest is for moves and bursts. A site's CPU has usableEdgeCPUShare.
 	usableShare = 0.9
-	// usableEdgeCPUShare replaces it for a site's CPU. An edge node that is over 80% busy delays the chunks of all
-	// channels alike, until it is under 66% again. The controller has to act first, since it knows their budgets.
-	usableEdgeCPUShare = 0.66
 	// floorSlack keeps a limit above the least use that it must allow.
 	floorSlack = 1.01
 )
@@ -64,7 +61,9 @@ func (d *Decision) buildProblem(snapshot *Snapshot) {
 		list.fill(snapshot, site)
 		d.Problem.Groups = append(d.Problem.Groups, solver.Group{Resources: [...]int{first, first + 1, first + 2, regionalResource}, Items: list.items})
 		for dimension, resource := range site.Resources {
-			if list.lacksVideo {
+			if dimension == dimensionCPU {
+				resource = snapshot.planCPU(site, list.currentUse[dimension])
+			} else if list.lacksVideo {
 				resource.Reserve = 0
 			}
 			d.Problem.Limits = append(d.Problem.Limits, resource.computePlannedLimit(list.floors[dimension], list.currentUse[dimension], snapshot.CapacityBand))

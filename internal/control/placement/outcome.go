@@ -59,7 +59,7 @@ func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
 			capped += viewers
 		}
 		predicted := feed.predictPlayout(&site, getForm(target))
-		late += viewers * predicted.computeLateShare(feed.Channel.Budget)
+		late += viewers * feed.predictLateShare(&site, getForm(target), feed.Channel.Budget)
 		delays = append(delays, weightedDelay{predicted.push, viewers * (1 - predicted.hlsShare)}, weightedDelay{predicted.hls, viewers * predicted.hlsShare})
 	}
 	outcome.Viewers, outcome.LateViewers = int(math.Round(site.Viewers.Used)), int(math.Round(late))

@@ -104,9 +104,10 @@ func (p *Planner) RunRound(now time.Time, inputs Inputs) RoundResult {
 	if !inputs.Policy.Frozen && !now.Before(p.holdUntil) {
 		p.moveTowardTargets(now, &result)
 	}
-	// Neither step moves a feed, so they go on while moves are frozen or held.
+	// No further step moves a feed, so they go on while moves are frozen or held.
 	if now.Sub(p.startedAt) >= warmUpTime {
 		p.updateEntryRules()
+		p.updateEntryForms()
 		p.steerJoins(now)
 	}
 	if next := p.buildPlan(now, inputs.Policy); !next.HasSamePlacements(p.plan) {

@@ -34,7 +34,7 @@ func TestNoiseCausesNoMoves(t *testing.T) {
 
 func TestFlappingLinkStaysWithinTheMoveLimits(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 200, cluster.Capacity{}, config.Testing{})
+	s := newFlappingSimulation(t, 200, config.Testing{})
 	s.run(10)
 	s.runFlappingLink(8)
 	require.LessOrEqual(t, s.peakMoves, 200/100)
@@ -43,7 +43,7 @@ func TestFlappingLinkStaysWithinTheMoveLimits(t *testing.T) {
 
 func TestFlappingLinkWithoutSafeguardsMovesEveryChannel(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 200, cluster.Capacity{}, config.Testing{DisabledSafeguards: stabilitySafeguards})
+	s := newFlappingSimulation(t, 200, config.Testing{DisabledSafeguards: stabilitySafeguards})
 	s.run(10)
 	s.runFlappingLink(8)
 	require.Greater(t, s.peakMoves, 200/2)
@@ -220,7 +220,7 @@ func BenchmarkSafeguards(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var s *simulation
 			for b.Loop() {
-				s = newSimulation(b, 2000, cluster.Capacity{}, config.Testing{DisabledSafeguards: disabled})
+				s = newFlappingSimulation(b, 2000, config.Testing{DisabledSafeguards: disabled})
 				s.run(10)
 				s.runFlappingLink(8)
 			}

@@ -95,6 +95,8 @@ const (
 	SafeguardRenditionCaps = "placement_rendition_caps"
 	// SafeguardEntryCap starts the new feeds of a full site at a lower rendition.
 	SafeguardEntryCap = "placement_entry_cap"
+	// SafeguardEntryForm starts the new feeds of a site that lacks CPU in the form that their budgets need.
+	SafeguardEntryForm = "placement_entry_form"
 	// SafeguardReserve keeps room for bursts and for the feeds that are expected to start.
 	SafeguardReserve = "placement_reserve"
 	// SafeguardJoinSteering gathers the viewers of small channels at fewer sites.

@@ -9,7 +9,7 @@ import (
 
 // buildPlan writes every feed's assignment, and those at which new feeds start.
 func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
-	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels)), EntryRules: map[string]plan.EntryRule{}}
+	next := &plan.Plan{Channels: make(map[string]plan.ChannelPlan, len(p.channels)), EntryRules: map[string]plan.EntryRule{}, EntryForms: map[string]plan.EntryForms{}}
 	if now.Before(p.holdUntil) {
 		// Inherited channels stay until their sites have had time to report.
 		maps.Copy(next.Channels, p.plan.Channels)
@@ -34,6 +34,9 @@ func (p *Planner) buildPlan(now time.Time, policy Policy) *plan.Plan {
 		if site.entryRule != nil {
 			next.EntryRules[name] = *site.entryRule
 		}
+		if site.entryForms != nil {
+			next.EntryForms[name] = site.entryForms
+		}
 	}
 	return next
 }
@@ -51,7 +54,7 @@ func (p *Planner) selectDefaultForm(counts formCounts) Form {
 }
 
 // buildChannelPlan returns a plan in which a site without a feed starts in form.
-// At a site with an entry rule, every placed feed has an override.
+// At a site with an entry rule or entry forms, every placed feed has an override.
 func (p *Planner) buildChannelPlan(form Form, channel *channelState) plan.ChannelPlan {
 	pin := channel.pin
 	channelPlan := plan.ChannelPlan{Assignment: form.withCap(0), Pinned: pin != nil}
@@ -68,7 +71,7 @@ func (p *Planner) buildChannelPlan(form Form, channel *channelState) plan.Channe
 		default:
 			continue
 		}
-		if assignment != channelPlan.Assignment || site.entryRule != nil {
+		if assignment != channelPlan.Assignment || site.entryRule != nil || site.entryForms != nil {
 			if channelPlan.Overrides == nil {
 				channelPlan.Overrides = map[string]plan.Assignment{}
 			}

@@ -40,7 +40,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	for _, node := range members.InRegion(cluster.RoleEdge, p.region) {
 		site := p.sites[node.Site]
 		if site == nil {
-			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1}}
+			site = &siteState{Site: Site{Name: node.Site, BackhaulFactor: 1, CPUFactor: 1}, entryForms: p.plan.EntryForms[node.Site]}
 			if rule, found := p.plan.EntryRules[node.Site]; found {
 				site.entryRule = &rule
 			}
@@ -95,6 +95,7 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 	sample.limits[dimensionCPU] += findCPULimit(node, report)
 	sample.limits[dimensionMemory] += float64(node.Capacity.MemoryBytes)
 	sample.used[dimensionCPU] += report.CPUTime.Seconds() / seconds
+	sample.writeInterval.add(toMilliseconds(report.WriteInterval), 1)
 	sample.viewers.Limit += float64(node.Capacity.Viewers)
 	sample.egress.Limit += float64(node.Capacity.EgressBitsPerSecond)
 	sample.used[dimensionMemory] += float64(report.MemoryBytes)

@@ -40,10 +40,6 @@ type simulation struct {
 	// The conditions of the links to all sites.
 	roundTrip time.Duration
 	congested bool
-	// burstDelay is the transit time that packaging on the regional node adds.
-	burstDelay time.Duration
-	// switchPeriod is the number of rounds between rendition switches, or 0.
-	switchPeriod int
 	// Each edge node reports coreCount cores, and edgeCPUTime in each round.
 	coreCount   int
 	edgeCPUTime time.Duration
@@ -136,9 +132,6 @@ func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 		channel := report.Channel(id)
 		channel.Upstream, channel.Active = regionalNode, s.followPlan(site, id)
 		rendition := int(channel.Active.RenditionCap)
-		if s.switchPeriod > 0 {
-			rendition = max(rendition, (int(s.now.Unix())+index)/s.switchPeriod%2)
-		}
 		watched := media.VideoTrack(min(rendition, len(ladder)-1))
 		if channel.Active.RenditionCap == plan.AudioOnly {
 			watched = media.TrackAudio
@@ -162,11 +155,10 @@ func (s *simulation) buildEdgeReport(site *simulatedSite) *plan.Report {
 		}
 		report.Links[0].ReceivedBytes += channel.BackhaulBytes
 		relayAge := time.Duration(200+index%200) * time.Millisecond
-		transit := s.roundTrip / 2
-		if channel.Active.Cut.IsRegional(plan.StagePackage) {
-			transit += s.burstDelay
+		channel.RelayAge, channel.ReadyAge = s.drawDelay(relayAge), s.drawDelay(relayAge+s.roundTrip/2)
+		if s.hasPushViewers && channel.Active.IsStreamed() {
+			channel.ChunkAge = s.drawDelay(relayAge + s.roundTrip/2 + max(channel.Active.GetChunkLength(), time.Second/30))
 		}
-		channel.RelayAge, channel.ReadyAge = s.drawDelay(relayAge), s.drawDelay(relayAge+transit)
 	}
 	return report
 }
@@ -196,16 +188,28 @@ func (s *simulation) run(roundCount int) {
 	}
 }
 
+// newFlappingSimulation returns sites that can stream about half of their viewers. The most popular channels have
+// the default budget, and the others one that whole parts meet only while the link is healthy.
+func newFlappingSimulation(t testing.TB, channelCount int, settings config.Testing) *simulation {
+	const popularCount = 10
+	s := newSimulation(t, channelCount, cluster.Capacity{CPUCores: 1.3 + 0.0015*float64(channelCount)}, settings)
+	records := map[string]*cluster.Channel{}
+	for index := popularCount; index < channelCount; index++ {
+		records[formatChannel(index)] = &cluster.Channel{Budget: time.Duration(660+index%200) * time.Millisecond}
+	}
+	s.hasPushViewers, s.inputs.FindChannel = true, func(id string) (*cluster.Channel, *Pin) { return records[id], nil }
+	return s
+}
+
 // runFlappingLink alternates 5 s of a slow link, 5 s of a congested one and 5 s
 // of a healthy one.
 func (s *simulation) runFlappingLink(cycleCount int) {
-	s.switchPeriod = 20
 	for range cycleCount {
-		s.roundTrip, s.burstDelay = 500*time.Millisecond, 100*time.Millisecond
+		s.roundTrip = 500 * time.Millisecond
 		s.run(5)
 		s.congested = true
 		s.run(5)
-		s.roundTrip, s.burstDelay, s.congested = 20*time.Millisecond, 0, false
+		s.roundTrip, s.congested = 20*time.Millisecond, false
 		s.run(5)
 	}
 }

@@ -30,6 +30,14 @@ type siteState struct {
 	extraTransit average
 	// feedCount follows len(feeds), and startRate the feeds that start in a round.
 	feedCount, startRate average
+	// servedCPU follows the modelled CPU of the forms that viewers got, and viewerCPU that of serving them whole parts.
+	servedCPU, viewerCPU average
+	// cpuPrice follows the solver's price of the site's CPU. entryForms is nil if new feeds start streamed.
+	cpuPrice   average
+	entryForms plan.EntryForms
+	residuals  residualCounts
+	// viewerCount follows Viewers.Used.
+	viewerCount average
 	// entryRule is nil if new feeds start without a cap.
 	entryRule *plan.EntryRule
 	// isScarce is true if new feeds cannot all start without a cap.
@@ -50,7 +58,7 @@ type backhaulFault struct {
 type siteSample struct {
 	nodeCount, reportCount, drainingCount int
 	degraded, congested                   bool
-	roundTrip                             ratio
+	roundTrip, writeInterval              ratio
 	limits, used                          [siteDimensionCount]float64
 	// startedFeeds counts the feeds that were not live in the previous round.
 	startedFeeds    int
@@ -108,33 +116,24 @@ func (s *siteState) updateTransit(weight float64) {
 	s.Transit = s.RoundTrip/2 + s.extraTransit.value
 }
 
-// updateSwitchRate leaves out the switches that a congested link forces.
-func (s *siteState) updateSwitchRate(weight float64) {
-	var switches ratio
-	for _, feed := range s.feeds {
-		feed.countSwitches(&switches)
-	}
-	if switches.denominator > 0 && !s.Congested {
-		s.SwitchRate += weight * weight * (switches.get()/RoundInterval.Seconds() - s.SwitchRate)
-	}
-}
-
 // calibrate reconciles the model with the site's measured use, and returns the
 // regional CPU that the site's feeds need.
 func (s *siteState) calibrate(snapshot *Snapshot, weight float64) float64 {
-	uncalibrated := Site{BackhaulFactor: 1}
+	uncalibrated := Site{BackhaulFactor: 1, CPUFactor: 1, WriteInterval: s.sample.writeInterval.get()}
 	var modelled solver.Vector
+	var viewerCPU float64
 	for _, feed := range s.feeds {
 		// A show that is only reserved causes no traffic yet.
 		if feed.reservedViewers == 0 || feed.audience.value > 0 {
-			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, feed.computeDemand(feed.Current.RenditionCap), getForm(feed.Current)) {
+			served := feed.computeDemand(feed.Current.RenditionCap)
+			for dimension, use := range snapshot.predictUse(&uncalibrated, &feed.Feed, served, feed.getServedForm()) {
 				modelled[dimension] += use
 			}
+			viewerCPU += predictViewerCPU(feed.countViewers(), feed.HLSShare, feed.computeEgress(feed.Current))
 		}
 	}
-	for _, dimension := range []int{dimensionCPU, dimensionMemory} {
-		s.Resources[dimension].Base = max(s.Resources[dimension].Used-modelled[dimension], 0)
-	}
+	s.Resources[dimensionMemory].Base = max(s.Resources[dimensionMemory].Used-modelled[dimensionMemory], 0)
+	s.calibrateCPU(modelled[dimensionCPU], viewerCPU, weight)
 	s.updateBackhaulFactor(modelled[dimensionBackhaul], weight)
 	return modelled[dimensionRegionalCPU]
 }

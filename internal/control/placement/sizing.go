@@ -20,8 +20,10 @@ const (
 	pushViewerMemory, hlsViewerMemory         = 40e3, 64e3
 )
 
-// defaultSwitchRate is one rendition switch a minute for each viewer.
-const defaultSwitchRate = 1.0 / 60
+// predictViewerCPU returns the cores that serve whole parts to viewerCount viewers, who receive egress bit/s together.
+func predictViewerCPU(viewerCount, hlsShare, egress float64) float64 {
+	return viewerCount*(hlsShare*hlsViewerCPU+(1-hlsShare)*pushViewerCPU) + egress*viewerBitCPU
+}
 
 // Workload is the load for which a topology is sized.
 type Workload struct {
@@ -163,9 +165,9 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 // describeSite returns a site without feeds that serves viewers.
 func describeSite(description topology.Site, viewers float64, workload Workload) Site {
 	nodes, hlsShare := float64(description.Nodes), workload.HLSShare
-	site := Site{Name: description.Name, BackhaulFactor: 1, SwitchRate: defaultSwitchRate, RoundTrip: description.RoundTripMilliseconds}
+	site := Site{Name: description.Name, BackhaulFactor: 1, CPUFactor: 1, RoundTrip: description.RoundTripMilliseconds}
 	site.Resources = [...]Resource{
-		{Limit: description.CPUCores * nodes, isEdgeCPU: true, Base: viewers * (hlsShare*hlsViewerCPU + (1-hlsShare)*pushViewerCPU + workload.computeMeanBitrate()*viewerBitCPU)},
+		{Limit: description.CPUCores * nodes, isEdgeCPU: true, Base: predictViewerCPU(viewers, hlsShare, viewers*workload.computeMeanBitrate())},
 		{Limit: float64(description.MemoryMB<<20) * nodes, Base: viewers * (hlsShare*hlsViewerMemory + (1-hlsShare)*pushViewerMemory)},
 		{Limit: description.BackhaulMbps * 1e6},
 	}

@@ -24,7 +24,7 @@ type Snapshot struct {
 	StageCosts [plan.StageCount]float64
 	// NewFeed is the model of a feed that is about to start.
 	NewFeed Feed
-	// EntryBand is the margin below its budget that a feed needs to enter an option.
+	// EntryBand is the margin below its budget that a feed needs to enter a form with more delay.
 	EntryBand float64
 	// CapacityBand is the share of a limit by which use may drift before feeds move.
 	CapacityBand float64
@@ -43,7 +43,7 @@ type Resource struct {
 	Used float64 `json:"used"`
 	Base float64 `json:"base"`
 	// Reserve is what renditions above the lowest leave unused, for bursts and for
-	// the feeds that are expected to start.
+	// the feeds that are expected to start. Of a site's CPU, it is what only budgets may claim.
 	Reserve float64 `json:"reserve,omitempty"`
 	// isEdgeCPU selects usableEdgeCPUShare.
 	isEdgeCPU bool
@@ -73,8 +73,12 @@ type Site struct {
 	// RoundTrip and Congested describe the link from the regional nodes.
 	RoundTrip float64
 	Congested bool
-	// SwitchRate is how often a viewer changes its rendition, per second.
-	SwitchRate float64
+	// CPUFactor is the measured CPU time over the modelled one.
+	CPUFactor float64
+	// WriteInterval is plan.Report.WriteInterval. It is 0 except while the model is calibrated.
+	WriteInterval float64
+	// Residuals is the distribution of the delay that players report, less the model's. It is nil without reports.
+	Residuals *residualTable
 	// Transit is the p99 time from the regional node until the site can serve a
 	// part.
 	Transit float64
@@ -95,6 +99,9 @@ type Channel struct {
 	ID       string
 	Budget   float64
 	Priority int
+	// Region is the preferred origin region, and IsImmediate the release policy.
+	Region      string
+	IsImmediate bool
 	// AudioBitrate and Ladder, from the top rendition down, are in bit/s.
 	AudioBitrate float64
 	Ladder       []float64
@@ -110,7 +117,12 @@ type Feed struct {
 	// HLSShare is the fraction of viewers that use LL-HLS.
 	HLSShare float64
 	// Upstream is the p99 age of a part's end when the regional node has it.
-	Upstream          float64
+	Upstream float64
+	// Jitter is the part of Upstream above the usual slowest part of a round, which a push player's margin covers.
+	// Surge is the part of the rest that is recent, and may be a fault that soon ends.
+	Jitter, Surge float64
+	// Lead is how much sooner chunks reach the site than the age of parts suggests, as they do if they wait for no save.
+	Lead              float64
 	LastMileRoundTrip float64
 	PlayerBuffer      float64
 

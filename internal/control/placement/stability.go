@@ -11,7 +11,7 @@ import (
 
 const (
 	// entryBand and moveCost set the fields of Snapshot, in milliseconds.
-	entryBand = 75
+	entryBand = 25
 	moveCost  = 10
 	// capacityBand sets Snapshot.CapacityBand.
 	capacityBand = 0.03
@@ -38,7 +38,7 @@ type Reason string
 const (
 	// ReasonPin follows an operator's pin.
 	ReasonPin Reason = "pin"
-	// ReasonEntry is that of a feed that its site's entry rule capped, until it moves.
+	// ReasonEntry is that of a feed that started capped or without single frames by its site's entry rule or entry forms, until it moves.
 	ReasonEntry Reason = "entry"
 	// ReasonInherited is that of a feed that started at the assignment of an earlier plan, until it moves.
 	ReasonInherited Reason = "inherited"
@@ -170,7 +170,10 @@ func (p *Planner) moveTowardTargets(now time.Time, result *RoundResult) {
 			feed := site.feeds[next.feed]
 			// A move that adds to a full resource waits until others have freed it.
 			mayWait := next.reason.isOptional() || next.reason == ReasonQuality && !feed.hasSurged()
-			if !mayWait || p.decision.hasRoom(next) {
+			// No budget is worth the CPU time whose lack would delay every channel.
+			exceedsCPU := p.strategy != StrategyAllEdge && getForm(next.target) != getForm(feed.Current) &&
+				next.change[dimensionCPU] > max(p.snapshot.getMaxCPU(&site.Site)-p.decision.getCurrentCPU(next.site), 0)
+			if !exceedsCPU && (!mayWait || p.decision.hasRoom(next)) {
 				p.decision.addUse(next)
 				p.moveFeed(now, site, feed, next.target, next.reason, result)
 			}
@@ -196,7 +199,7 @@ func (p *Planner) listChannelMoves() []*channelMove {
 				move = &channelMove{}
 				byChannel[channel], moves = move, append(moves, move)
 			}
-			move.candidates, move.gain = append(move.candidates, next), move.gain+next.gain
+			move.candidates, move.gain = append(move.candidates, next), move.gain+max(next.gain, 0)
 		}
 	}
 	slices.SortStableFunc(moves, func(a, b *channelMove) int { return cmp.Compare(b.gain, a.gain) })
@@ -206,6 +209,11 @@ func (p *Planner) listChannelMoves() []*channelMove {
 func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 	site := &p.snapshot.Sites[siteIndex]
 	prices := p.decision.getPrices(siteIndex)
+	// At the solver's price, every move that frees CPU gains little. Above the limit, those that free most are urgent.
+	orderingPrices := prices
+	if p.decision.getCurrentCPU(siteIndex) > p.snapshot.getMaxCPU(site) {
+		orderingPrices[dimensionCPU] = max(prices[dimensionCPU], overloadPrice)
+	}
 	for feedIndex, choice := range p.decision.Solution.Choices[siteIndex] {
 		if choice == 0 {
 			continue
@@ -215,7 +223,7 @@ func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 		for dimension := range next.change {
 			next.change[dimension] = options[choice].Use[dimension] - options[0].Use[dimension]
 		}
-		next.gain = options[0].Cost - options[choice].Cost - next.change.Dot(&prices)
+		next.gain = options[0].Cost - options[choice].Cost - next.change.Dot(&orderingPrices)
 		next.reason = explainMove(site, next, prices, options[choice].Cost > options[0].Cost)
 		candidates = append(candidates, next)
 	}
@@ -240,7 +248,7 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 	switch budget := feed.Channel.Budget; {
 	case next.target.RenditionCap < feed.Current.RenditionCap:
 		return ReasonQuality
-	case feed.predictPlayout(site, target).computeLateShare(budget) < feed.predictPlayout(site, current).computeLateShare(budget):
+	case feed.predictLateShare(site, target, budget) < feed.predictLateShare(site, current, budget)-lateTolerance:
 		return ReasonBudget
 	case site.Congested && feed.Current.Cut == plan.CutAllEdge:
 		return ReasonCongestion
@@ -248,6 +256,10 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 		return ReasonSavings
 	}
 	return ReasonDelay
+}
+
+func (d *Decision) getCurrentCPU(site int) float64 {
+	return d.currentUse[d.Problem.Groups[site].Resources[dimensionCPU]]
 }
 
 // hasRoom reports whether the resources that next adds are within their limits.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/plan"
@@ -16,6 +15,8 @@ type channelState struct {
 	// sample merges the round's reports from every node.
 	sample                     plan.ChannelReport
 	uplink, savedAge, relayAge delayEstimate
+	// lead is Feed.Lead, from the feeds that are streamed.
+	lead average
 	// regionalStageTime is in milliseconds per second.
 	regionalStageTime [plan.StageCount]average
 	feeds             []*feedState
@@ -32,22 +33,22 @@ type feedState struct {
 	// sample merges the round's reports from the site's nodes.
 	sample     plan.ChannelReport
 	reportedAt time.Time
-	// isPlaced is false while the feed has a cap that its site chose by the entry
-	// rule and has not reported yet.
+	// isPlaced is false while the feed has a cap or a form that its site chose when it
+	// started, and has not reported yet.
 	isPlaced bool
 	// reservedViewers is the audience of a reservation that is in effect.
 	reservedViewers float64
-
-	// watched are the renditions of the previous round, and watcherCount their viewers.
-	watched      media.TrackSet
-	watcherCount int
 
 	audience                         average
 	renditionShares                  [media.MaxRenditions]average
 	hlsShare, lastMile, playerBuffer average
 	entryAge, readyAge, playlistAge  delayEstimate
 	chunkAge                         delayEstimate
-	playback                         feedPlayback
+	// usualAge follows a fall of readyAge.peak at once, and a rise slowly.
+	usualAge average
+	// settledAt is when the players of the feed have adapted to its start, or to its last change of form.
+	settledAt time.Time
+	playback  feedPlayback
 	// stageTime is in milliseconds per second.
 	stageTime [plan.StageCount]average
 
@@ -127,26 +128,15 @@ func (f *feedState) update(weight float64, congested bool) {
 	}
 	f.entryAge.update(f.sample.EntryAge, weight)
 	f.readyAge.update(f.sample.ReadyAge, weight)
+	if f.readyAge.peak.hasSample {
+		const usualAgeWeight = 0.05
+		f.usualAge.update(f.readyAge.peak.value, usualAgeWeight)
+		f.usualAge.value = min(f.usualAge.value, f.readyAge.peak.value)
+	}
 	f.playlistAge.update(f.sample.PlaylistAge, weight)
 	f.chunkAge.update(f.sample.ChunkAge, weight)
 	for stage, duration := range f.sample.StageTime {
 		f.stageTime[stage].update(toMilliseconds(duration), weight)
-	}
-}
-
-// countSwitches adds to switches whether a small audience has started to watch
-// another rendition, and that audience. Larger ones hide their switches.
-func (f *feedState) countSwitches(switches *ratio) {
-	const maxWatcherCount = 2
-	previous, previousCount := f.watched, f.watcherCount
-	f.watched, f.watcherCount = 0, 0
-	for index, count := range f.sample.Viewers {
-		if track := media.Track(index); track.IsVideo() && count > 0 {
-			f.watched, f.watcherCount = f.watched.With(track), f.watcherCount+count
-		}
-	}
-	if f.watcherCount == previousCount && previousCount <= maxWatcherCount && f.Current.RenditionCap == 0 {
-		switches.add(float64(bits.OnesCount8(uint8(f.watched&^previous))), float64(previousCount))
 	}
 }
 
@@ -182,6 +172,9 @@ func (f *feedState) describe(site *Site) {
 	if f.Upstream = f.channel.relayAge.estimateP99(); f.channel.sample.RelayAge.Count == 0 {
 		f.Upstream = max(f.readyAge.estimateP99()-site.Transit, 0)
 	}
+	if f.readyAge.peak.hasSample {
+		f.Jitter, f.Surge = f.Upstream+site.Transit-f.readyAge.peak.value, f.readyAge.peak.value-f.usualAge.value
+	}
 }
 
 // observeActive records the assignment that the site reports. It returns whether
@@ -192,8 +185,8 @@ func (f *feedState) observeActive(now time.Time) (moved, reversed bool) {
 	}
 	active := f.sample.Active
 	if !f.isPlaced {
-		f.Current.RenditionCap, f.isPlaced = active.RenditionCap, true
-		if active.RenditionCap > 0 {
+		f.Current, f.isPlaced = active, true
+		if active != formFrames.withCap(0) {
 			f.reason = ReasonEntry
 		}
 	}
@@ -206,7 +199,27 @@ func (f *feedState) observeActive(now time.Time) (moved, reversed bool) {
 		f.leftAt[*f.active] = now
 	}
 	if moved || f.active == nil {
-		f.active = new(active)
+		f.active, f.settledAt = new(active), now.Add(settlingTime)
 	}
 	return moved, reversed
+}
+
+// getServedForm returns the form in which the site's viewers got the feed in the last round. It trails Current
+// during a move, and a node or a link that lacks capacity stops chunks without one.
+func (f *feedState) getServedForm() Form {
+	served := getForm(f.Current)
+	if f.active != nil {
+		served = getForm(*f.active)
+	}
+	if f.sample.ChunkAge.Count == 0 {
+		served.ChunkMilliseconds = plan.WholeParts
+	} else if !served.isStreamed() {
+		served.ChunkMilliseconds = 0
+	}
+	return served
+}
+
+// isSettled reports whether the delay of the feed's players is that of Current.
+func (f *feedState) isSettled(now time.Time) bool {
+	return !now.Before(f.settledAt) && f.sample.ReadyAge.Count > 0 && f.getServedForm() == getForm(f.Current)
 }

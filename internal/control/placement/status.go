@@ -48,8 +48,13 @@ type SiteStatus struct {
 	RoundTrip      float64  `json:"round_trip_ms"`
 	Congested      bool     `json:"congested"`
 	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
-	Resources map[string]ResourceStatus `json:"resources"`
-	EntryRule *plan.EntryRule           `json:"entry_rule,omitempty"`
+	Resources  map[string]ResourceStatus `json:"resources"`
+	EntryRule  *plan.EntryRule           `json:"entry_rule,omitempty"`
+	EntryForms plan.EntryForms           `json:"entry_forms,omitempty"`
+	// CPUFactor is the site's measured CPU time over that of the model's constants.
+	CPUFactor float64 `json:"cpu_factor"`
+	// WriteInterval is the nodes' mean of plan.Report.WriteInterval.
+	WriteInterval float64 `json:"write_interval_ms"`
 	// FeedsByCut counts the site's channels by cut, and CappedFeeds those with a rendition cap.
 	FeedsByCut  [plan.CutCount]int `json:"feeds_by_cut"`
 	CappedFeeds int                `json:"capped_feeds"`
@@ -121,10 +126,12 @@ type OptionStatus struct {
 	Cut               plan.Cut `json:"cut"`
 	ChunkMilliseconds uint8    `json:"chunk_ms"`
 	Delay             float64  `json:"predicted_delay_ms"`
-	WithinBudget      bool     `json:"within_budget"`
-	EdgeCPU           float64  `json:"edge_cpu_cores"`
-	MemoryBytes       int64    `json:"memory_bytes"`
-	Backhaul          int64    `json:"backhaul_bits_per_second"`
+	// LateShare is the expected fraction of the viewing time over the budget.
+	LateShare    float64 `json:"late_share"`
+	WithinBudget bool    `json:"within_budget"`
+	EdgeCPU      float64 `json:"edge_cpu_cores"`
+	MemoryBytes  int64   `json:"memory_bytes"`
+	Backhaul     int64   `json:"backhaul_bits_per_second"`
 }
 
 func roundTenth(value float64) float64 { return math.Round(value*10) / 10 }
@@ -145,6 +152,7 @@ func (p *Planner) describeSite(site *siteState) SiteStatus {
 	status := SiteStatus{
 		Name: site.Name, State: StateHealthy, NodeCount: site.sample.nodeCount, ReportingNodes: site.sample.reportCount,
 		RoundTrip: roundTenth(site.RoundTrip), Congested: site.sample.congested, EntryRule: site.entryRule,
+		EntryForms: site.entryForms, CPUFactor: math.Round(100*site.CPUFactor) / 100, WriteInterval: roundTenth(site.sample.writeInterval.get()),
 		Resources: map[string]ResourceStatus{}, Playback: describePlayback(),
 	}
 	index := slices.Index(p.plannedSites, site)
@@ -278,8 +286,10 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 
 func (s *Snapshot) describeOption(site *Site, feed *Feed, form Form) OptionStatus {
 	use, predicted := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), form), feed.predictPlayout(site, form)
+	lateShare := feed.predictLateShare(site, form, feed.Channel.Budget)
 	return OptionStatus{
-		Cut: form.Cut, ChunkMilliseconds: form.ChunkMilliseconds, Delay: roundTenth(predicted.push), WithinBudget: predicted.computeLateShare(feed.Channel.Budget) == 0,
+		Cut: form.Cut, ChunkMilliseconds: form.ChunkMilliseconds, Delay: roundTenth(predicted.push),
+		LateShare: math.Round(1000*lateShare) / 1000, WithinBudget: lateShare <= lateTolerance,
 		EdgeCPU: use[dimensionCPU], MemoryBytes: int64(use[dimensionMemory]), Backhaul: int64(use[dimensionBackhaul]),
 	}
 }

@@ -24,6 +24,8 @@ const (
 	// maxSteeredLoad is the share of its viewer, CPU or egress limit up to which
 	// steering may fill a site.
 	maxSteeredLoad = 0.7
+	// steeringMargin is the least distance from the budget, in milliseconds, of a viewer that is steered.
+	steeringMargin = 75
 	// pressureWeight is the audience that a site with a full backhaul needs more
 	// than an idle one to be preferred to it.
 	pressureWeight = 2 * steeringAudience
@@ -152,5 +154,5 @@ func (c *channelState) rateSite(site *steeringSite, share float64) float64 {
 // At worst, the way between the two leads through the regional site.
 func (f *Feed) isLateVia(site, target *Site) bool {
 	detour := (site.RoundTrip + target.RoundTrip) / 2
-	return f.computePlayout(f.Upstream+target.Transit+detour, getForm(f.Current)).computeLateShare(f.Channel.Budget-entryBand) > 0
+	return f.computePlayout(f.Upstream+target.Transit+detour, getForm(f.Current)).computeLateShare(f.Channel.Budget-steeringMargin) > 0
 }

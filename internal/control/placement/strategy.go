@@ -3,32 +3,42 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/sobel-market/livedge/internal/control/placement/solver"
+	"github.com/sobel-market/livedge/internal/control/plan"
 )
 
 // The fixed strategies that scenarios compare the solver with. Each fixes only the
 // forms, and keeps the solver's rendition caps, entry rules, steering and safeguards.
 const (
+	// StrategyAllEdge streams every feed, and leaves a lack of CPU to the edge nodes.
 	StrategyAllEdge     = "all-edge"
 	StrategyAllRegional = "all-regional"
 	// StrategyPopularFirst streams as many of a site's most popular channels
 	// as fit, and sends the others in whole parts with every stage on the regional node.
 	StrategyPopularFirst = "most-popular-first"
+	// StrategyBudgetFirst does the same from the shortest budget on, and by popularity within one budget.
+	StrategyBudgetFirst = "shortest-budget-first"
 )
 
-// strategyForms has the form in which each strategy starts a feed.
+// incumbentFactor multiplies the audience of a streamed feed when a fixed strategy ranks it, so that two feeds do not keep trading their forms.
+const incumbentFactor = 1.5
+
+// strategyForms has the form of the feeds that each strategy does not select.
 var strategyForms = map[string]Form{
-	StrategyAllEdge:      formAllEdge,
+	StrategyAllEdge:      formFrames,
 	StrategyAllRegional:  formAllRegional,
 	StrategyPopularFirst: formAllRegional,
+	StrategyBudgetFirst:  formAllRegional,
 }
 
 // ValidateStrategy checks the name of a fixed strategy. The empty string selects the solver.
 func ValidateStrategy(strategy string) error {
 	if _, found := strategyForms[strategy]; !found && strategy != "" {
-		return fmt.Errorf("placement strategy %q must be empty, %s, %s or %s", strategy, StrategyAllEdge, StrategyAllRegional, StrategyPopularFirst)
+		return fmt.Errorf("placement strategy %q must be empty, %s", strategy, strings.Join(slices.Sorted(maps.Keys(strategyForms)), ", "))
 	}
 	return nil
 }
@@ -38,8 +48,8 @@ func (s *Snapshot) fixForms(strategy string, site *Site) {
 	for index := range site.Feeds {
 		site.Feeds[index].HasFixedForm, site.Feeds[index].FixedForm = true, strategyForms[strategy]
 	}
-	if strategy == StrategyPopularFirst {
-		for _, index := range s.selectPopularFeeds(site) {
+	if strategy == StrategyPopularFirst || strategy == StrategyBudgetFirst {
+		for _, index := range s.selectStreamedFeeds(site, strategy == StrategyBudgetFirst) {
 			site.Feeds[index].FixedForm = formFrames
 		}
 	}
@@ -53,8 +63,8 @@ func (f *Feed) allowsForm(form Form) bool {
 	return !f.HasFixedForm || form == f.FixedForm
 }
 
-// selectPopularFeeds returns the indexes of the most popular feeds that the edge can stream.
-func (s *Snapshot) selectPopularFeeds(site *Site) []int {
+// selectStreamedFeeds returns the indexes of the first feeds that the edge can stream, by popularity, or by budget before that.
+func (s *Snapshot) selectStreamedFeeds(site *Site, ranksByBudget bool) []int {
 	order, increases := make([]int, len(site.Feeds)), make([]solver.Vector, len(site.Feeds))
 	var total solver.Vector
 	for index := range site.Feeds {
@@ -66,13 +76,46 @@ func (s *Snapshot) selectPopularFeeds(site *Site) []int {
 			increases[index][dimension] -= use
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(site.Feeds[b].getWeight(), site.Feeds[a].getWeight()) })
+	getRank := func(feed *Feed) float64 {
+		if feed.Current.IsStreamed() {
+			return incumbentFactor * feed.getWeight()
+		}
+		return feed.getWeight()
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		first, second := &site.Feeds[a], &site.Feeds[b]
+		if ranksByBudget && first.Channel.Budget != second.Channel.Budget {
+			return cmp.Compare(first.Channel.Budget, second.Channel.Budget)
+		}
+		return cmp.Compare(getRank(second), getRank(first))
+	})
+	resources := site.Resources
+	resources[dimensionCPU].Reserve = 0 // Every selected feed may claim it.
 	for rank, index := range order {
-		for dimension, resource := range site.Resources {
-			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.getUsable()-resource.Reserve-s.CapacityBand*resource.Limit {
+		for dimension, resource := range resources {
+			if total[dimension] += increases[index][dimension]; resource.Limit > 0 && total[dimension] > resource.getUsable()-resource.Reserve {
 				return order[:rank]
 			}
 		}
 	}
 	return order
+}
+
+// listFixedEntryForms returns the forms that strategy would give the new feeds of site, which rank last
+// among those of their budget. It returns nil if the strategy has one form.
+func listFixedEntryForms(strategy string, site *Site) plan.EntryForms {
+	if strategy != StrategyPopularFirst && strategy != StrategyBudgetFirst {
+		return nil
+	}
+	steps := []plan.BudgetStep{{Cut: formFrames.Cut}}
+	for index := range site.Feeds {
+		if feed := &site.Feeds[index]; feed.FixedForm != formFrames && (len(steps) == 1 || int64(feed.Channel.Budget) < steps[1].MinBudgetMilliseconds) {
+			steps = append(steps[:1], plan.BudgetStep{MinBudgetMilliseconds: int64(feed.Channel.Budget), Cut: formAllRegional.Cut, ChunkMilliseconds: plan.WholeParts})
+		}
+	}
+	if strategy == StrategyPopularFirst {
+		steps = steps[len(steps)-1:]
+		steps[0].MinBudgetMilliseconds = 0
+	}
+	return plan.EntryForms{"": steps}
 }

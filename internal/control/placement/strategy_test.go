@@ -26,7 +26,7 @@ func TestFixedStrategiesCapAndSteerAsTheSolverDoes(t *testing.T) {
 		}
 		require.Positive(t, steeredCount, strategy)
 		for id, assignment := range s.sites[0].active {
-			if getForm(assignment) != formFrames || strategy != StrategyPopularFirst {
+			if getForm(assignment) != formFrames || strategy == StrategyAllRegional {
 				require.Equal(t, form, getForm(assignment), "form of %s under %s", id, strategy)
 			}
 		}
@@ -37,12 +37,12 @@ func TestFixedStrategyMovesRunningFeeds(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 20, cluster.Capacity{}, config.Testing{})
 	s.run(10)
-	s.inputs.Policy.Strategy = StrategyAllEdge
+	s.inputs.Policy.Strategy = StrategyAllRegional
 	s.run(50)
 	require.Len(t, s.moves, 40)
 	for _, move := range s.moves {
 		require.Equal(t, ReasonStrategy, move.Reason)
-		require.Equal(t, plan.Assignment{Cut: plan.CutAllEdge}, move.To)
+		require.Equal(t, formAllRegional.withCap(0), move.To)
 	}
 }
 

@@ -49,6 +49,9 @@ func (r *Report) Encode() []byte {
 		encoder.visitChannel(channel)
 		trailer.visitChannelTrailer(channel)
 	}
+	if r.WriteInterval > 0 {
+		trailer.visitDurations(&r.WriteInterval)
+	}
 	return compressMessage(append(encoder.buffer, trailer.buffer...))
 }
 
@@ -89,6 +92,9 @@ func (r *Report) Decode(message []byte) error {
 		if err := channel.Active.Validate(); err != nil {
 			reader.Fail(err)
 		}
+	}
+	if r.WriteInterval = 0; reader.Len() > 0 {
+		decoder.visitDurations(&r.WriteInterval)
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("decode report: %w", err)

@@ -137,6 +137,8 @@ type Plan struct {
 	// EntryRules has the sites with a limited backhaul or memory. Every feed that
 	// the controller has placed at such a site has an override.
 	EntryRules map[string]EntryRule `json:"entry_rules,omitempty"`
+	// EntryForms has the sites whose CPU is scarce, where the same holds.
+	EntryForms map[string]EntryForms `json:"entry_forms,omitempty"`
 }
 
 // FindChannel returns the placement of channel, or the default placement.

@@ -19,6 +19,8 @@ type Report struct {
 	CoreCount int
 	// Degraded is the state that an edge node signals to its viewers. A regional node sets it while it sheds video for lack of CPU time.
 	Degraded bool
+	// WriteInterval is the least time between two writes to a viewer that an edge node has imposed on all channels, for lack of CPU time.
+	WriteInterval time.Duration
 	// Links are the node's links with regional and edge nodes of other sites.
 	Links    []LinkReport
 	Channels map[string]*ChannelReport

@@ -34,6 +34,9 @@ func fillValue(t *rapid.T, value reflect.Value) {
 		*target = assignments.Draw(t, "assignment")
 	case *EntryRule:
 		*target = EntryRule{rapid.Uint8Max(AudioOnly).Draw(t, "cap"), rapid.Float64Range(0, math.MaxFloat64).Draw(t, "rate")}
+	case *BudgetStep:
+		form := assignments.Draw(t, "form")
+		*target = BudgetStep{rapid.Int64().Draw(t, "budget"), form.Cut, form.ChunkMilliseconds}
 	case *Shortfall:
 		*target = Shortfall(rapid.Uint8Max(uint8(ShortfallDelivery)).Draw(t, "shortfall"))
 	case *media.Track:

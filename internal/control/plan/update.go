@@ -36,6 +36,7 @@ func Diff(base, next *Plan) Update {
 // HasSamePlacements reports whether p and other differ only in their versions.
 func (p *Plan) HasSamePlacements(other *Plan) bool {
 	return p.FindChannel("").equal(other.FindChannel("")) && maps.Equal(p.EntryRules, other.EntryRules) &&
+		maps.EqualFunc(p.EntryForms, other.EntryForms, func(a, b EntryForms) bool { return maps.EqualFunc(a, b, slices.Equal) }) &&
 		maps.EqualFunc(p.Channels, other.Channels, ChannelPlan.equal)
 }
 
@@ -94,6 +95,13 @@ func (p *Plan) Validate() error {
 	}
 	for _, rule := range p.EntryRules {
 		assignments = append(assignments, Assignment{RenditionCap: rule.RenditionCap})
+	}
+	for _, forms := range p.EntryForms {
+		for _, steps := range forms {
+			for _, step := range steps {
+				assignments = append(assignments, Assignment{Cut: step.Cut, ChunkMilliseconds: step.ChunkMilliseconds})
+			}
+		}
 	}
 	for _, channel := range p.Channels {
 		assignments = slices.AppendSeq(append(assignments, channel.Assignment), maps.Values(channel.Overrides))

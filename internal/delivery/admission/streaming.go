@@ -14,7 +14,7 @@ const (
 	// players can follow without a stall. It falls by shortenStep in each one below shortenLoad.
 	lengthenLoad = 0.85
 	lengthenStep = 20 * time.Millisecond
-	shortenLoad  = 0.7
+	shortenLoad  = 0.8
 	shortenStep  = 8 * time.Millisecond
 )
 

@@ -62,6 +62,10 @@ func (p *placement) start(s *stream) {
 	if rule, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
 		p.active.RenditionCap = s.hub.entryLimiter.SelectCap(s.now, rule)
 	}
+	if forms, applies := current.FindEntryForms(s.channel, s.hub.Self.Site); applies {
+		record, _ := s.hub.Directory.FindChannel(s.channel)
+		p.active = forms.Apply(p.active, record)
+	}
 	p.target, p.chunkLength = p.active, p.active.GetChunkLength()
 }
 
@@ -90,6 +94,9 @@ func (p *placement) update() {
 	planned := channelPlan.AtSite(s.hub.Self.Site)
 	if _, applies := current.FindEntryRule(s.channel, s.hub.Self.Site); applies {
 		planned.RenditionCap = p.active.RenditionCap
+	}
+	if _, applies := current.FindEntryForms(s.channel, s.hub.Self.Site); applies {
+		planned.Cut, planned.ChunkMilliseconds = p.active.Cut, p.active.ChunkMilliseconds
 	}
 	if p.isPending = planned != p.active; !p.isPending {
 		return

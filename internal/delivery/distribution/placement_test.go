@@ -145,3 +145,24 @@ func TestEndedShowIsNotReported(t *testing.T) {
 		require.Empty(t, s.getReport(TierEdge, "b-edge-0").Channels)
 	})
 }
+
+func TestNewFeedKeepsTheFormOfItsBudgetUntilThePlanPlacesIt(t *testing.T) {
+	simulateChunks(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		forms := plan.EntryForms{"": {{Cut: plan.DefaultCut}, {MinBudgetMilliseconds: 700, Cut: plan.CutAfterPackage, ChunkMilliseconds: plan.WholeParts}}}
+		s.plan.Store(&plan.Plan{EntryForms: map[string]plan.EntryForms{"b-edge": forms}})
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(2 * time.Second)
+		changed := map[string]plan.EntryForms{"b-edge": {"": {{Cut: plan.DefaultCut}}}}
+		s.plan.Store(&plan.Plan{EntryForms: changed})
+		time.Sleep(2 * time.Second)
+		require.Equal(s.t, plan.Assignment{Cut: plan.CutAfterPackage, ChunkMilliseconds: plan.WholeParts}, s.getReport(TierEdge, "b-edge-0").Channel(testChannel).Active)
+		require.Zero(s.t, s.getLinkSnapshot("b-0", "b-edge-0").itemCounts[itemChunk])
+
+		placed := plan.ChannelPlan{Overrides: map[string]plan.Assignment{"b-edge": {Cut: plan.DefaultCut}}}
+		s.plan.Store(&plan.Plan{EntryForms: changed, Channels: map[string]plan.ChannelPlan{testChannel: placed}})
+		time.Sleep(3 * time.Second)
+		v.requireStreamed(topTrack, h.newest.Load()-5, h.newest.Load()-1, chunkDelay+siteDelay)
+		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
+	})
+}

@@ -118,7 +118,7 @@ func (s *Service) takeViewerSample(now time.Time) {
 
 // fillReport adds the latest viewer sample to the controller's report.
 func (s *Service) fillReport(report *plan.Report) {
-	report.Degraded = s.health.Load().isUnhealthy()
+	report.Degraded, report.WriteInterval = s.health.Load().isUnhealthy(), s.admission.getWriteInterval()
 	for id, viewerSample := range s.viewerSample.Load().channels {
 		if viewerSample.hasEnded {
 			continue

@@ -211,7 +211,7 @@ func (r *run) addSeries(report *Report) {
 				"viewers": second.ViewerSeconds, "joins": float64(second.Sessions), "bitrate_share": roundFigure(second.BitrateShare),
 				"delay_p50_ms": float64(second.Delay.P50), "delay_p99_ms": float64(second.Delay.P99), "out_of_budget_viewers": second.OutOfBudgetSeconds,
 				"hold_viewers": second.HoldSeconds, "audio_only_viewers": second.AudioOnlySeconds, "excluded_viewers": second.ExcludedSeconds,
-				"refused_viewers": second.RefusedSeconds,
+				"refused_viewers": second.RefusedSeconds, "late_viewers": second.LateSeconds,
 			} {
 				series[name] = append(series[name], value)
 			}
