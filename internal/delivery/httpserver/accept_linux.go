@@ -33,6 +33,7 @@ type server struct {
 	options         Options
 	group           *errgroup.Group
 	connectionCount atomic.Int64
+	startTime       time.Time
 
 	mutex sync.Mutex // guards loops
 	loops []*loop
@@ -45,7 +46,7 @@ func serveEventLoops(ctx context.Context, options Options, listeners []Listener)
 		options.MaxConnections = min(options.MaxConnections, int(limit.Cur-min(limit.Cur/4, 1024)))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{options: options, group: group}
+	s := &server{options: options, group: group, startTime: time.Now()}
 	for _, listener := range listeners {
 		group.Go(func() error { return s.acceptConnections(ctx, listener) })
 	}

@@ -26,6 +26,8 @@ type batch struct {
 	sealedSize int
 	// room is the number of body bytes that may still be added.
 	room int
+	// recordBytes limits the plaintext of a TLS record.
+	recordBytes int
 	// ciphertext is the memory of the only chunk after encrypt.
 	ciphertext []byte
 }
@@ -33,7 +35,7 @@ type batch struct {
 func (b *batch) reset(room int) {
 	clear(b.chunks)
 	b.scratch, b.chunks, b.isShared, b.sealedSize = b.scratch[:0], b.chunks[:0], b.isShared[:0], 0
-	b.room = room
+	b.room, b.recordBytes = room, tlssession.SmallRecordBytes
 }
 
 // appendShared adds an immutable chunk of a body.
@@ -49,7 +51,7 @@ func (b *batch) appendShared(chunk []byte) {
 // encrypt replaces the content of b with the output of session.
 func (b *batch) encrypt(session *tlssession.Session) (err error) {
 	b.seal()
-	b.ciphertext, err = session.Seal(b.ciphertext[:0], b.chunks...)
+	b.ciphertext, err = session.Seal(b.ciphertext[:0], b.recordBytes, b.chunks...)
 	if b.reset(b.room); len(b.ciphertext) > 0 {
 		b.chunks, b.isShared = append(b.chunks, b.ciphertext), append(b.isShared, false)
 	}

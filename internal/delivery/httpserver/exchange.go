@@ -98,14 +98,15 @@ type Exchange interface {
 
 // Output collects the result of one Exchange.Poll.
 type Output struct {
-	status   int
-	fields   []*Field
-	chunks   [][]byte
-	size     int
-	isUrgent bool
-	isDone   bool
-	signal   *Signal
-	topic    Topic
+	status      int
+	fields      []*Field
+	chunks      [][]byte
+	size        int
+	isUrgent    bool
+	isDone      bool
+	hasFastPath bool
+	signal      *Signal
+	topic       Topic
 }
 
 // Respond starts the response. It must precede Write and Close, once per request.
@@ -120,6 +121,10 @@ func (o *Output) AddFields(fields ...*Field) { o.fields = append(o.fields, field
 // SetUrgent, in the same Poll as Respond, sends this response's body before
 // those of other responses on the same HTTP/2 connection.
 func (o *Output) SetUrgent() { o.isUrgent = true }
+
+// SetFastPath states that the path keeps up with the response, and that the client does not measure
+// it by the body of this Poll. That body may then have larger TLS records, which cost less.
+func (o *Output) SetFastPath() { o.hasFastPath = true }
 
 // Write appends chunk to the body. chunk is not copied and must never change.
 func (o *Output) Write(chunk []byte) {

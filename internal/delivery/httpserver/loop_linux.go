@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	// polls only if nothing is runnable, so the links that bring media would
 	// otherwise wait for the runtime's monitor thread, which may be asleep.
 	maxBusyTime = 4 * time.Millisecond
-	// mailboxKey identifies the eventfd among the keys of connections.
-	mailboxKey = -1
 
 	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	closeEvents  = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -70,39 +67,18 @@ type loop struct {
 	signalled           []*waitList
 }
 
-// mailbox carries work from other goroutines to a loop.
-type mailbox struct {
-	mutex       sync.Mutex // guards the fields below
-	eventfd     int
-	isClosed    bool
-	connections []*connection
-	signalled   []*waitList
-}
-
-// wake must precede an addition. A mailbox that has content is already signalled.
-func (m *mailbox) wake() {
-	if !m.isClosed && len(m.connections)+len(m.signalled) == 0 {
-		signalEventfd(m.eventfd)
-	}
-}
-
 func newLoop(server *server) (*loop, error) {
 	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll_create1: %w", err)
 	}
-	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("eventfd: %w", err), unix.Close(epollDescriptor))
+	l := &loop{server: server, waitLists: map[*Signal]*waitList{}, epollDescriptor: epollDescriptor}
+	if err := errors.Join(l.mailbox.open(epollDescriptor), unix.SetNonblock(epollDescriptor, true)); err != nil {
+		l.mailbox.closeDescriptors()
+		return nil, errors.Join(fmt.Errorf("configure epoll: %w", err), unix.Close(epollDescriptor))
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: mailboxKey}
-	if err := errors.Join(unix.EpollCtl(epollDescriptor, unix.EPOLL_CTL_ADD, eventfd, &event), unix.SetNonblock(epollDescriptor, true)); err != nil {
-		return nil, errors.Join(fmt.Errorf("configure epoll: %w", err), unix.Close(epollDescriptor), unix.Close(eventfd))
-	}
-	return &loop{
-		server: server, passTimer: server.options.Lag.newTimer(), mailbox: mailbox{eventfd: eventfd}, waitLists: map[*Signal]*waitList{},
-		epollFile: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor,
-	}, nil
+	l.passTimer, l.epollFile = server.options.Lag.newTimer(), os.NewFile(uintptr(epollDescriptor), "epoll")
+	return l, nil
 }
 
 // postConnection passes a connection to the loop, unless the loop has stopped.
@@ -113,7 +89,9 @@ func (l *loop) postConnection(accepted *connection) bool {
 		return false
 	}
 	l.connectionCount.Add(1)
-	l.mailbox.wake()
+	if len(l.mailbox.connections) == 0 {
+		signalEventfd(l.mailbox.eventfd)
+	}
 	l.mailbox.connections = append(l.mailbox.connections, accepted)
 	return true
 }
@@ -284,7 +262,7 @@ func (l *loop) sweep() {
 		}
 	}
 	for signal, list := range l.waitLists {
-		if list.isUnused() {
+		if !list.dropUnusedTopics() {
 			signal.unsubscribe(list)
 			delete(l.waitLists, signal)
 		}
@@ -304,5 +282,6 @@ func (l *loop) closeAll() {
 	for signal, list := range l.waitLists {
 		signal.unsubscribe(list)
 	}
-	_, _ = l.epollFile.Close(), unix.Close(l.mailbox.eventfd)
+	_ = l.epollFile.Close()
+	l.mailbox.closeDescriptors()
 }

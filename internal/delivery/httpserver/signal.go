@@ -1,6 +1,9 @@
 package httpserver
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Topic selects some of a Signal's waiters. It is less than TopicCount.
 type Topic uint8
@@ -18,38 +21,50 @@ const (
 // Signal wakes waiting exchanges. The zero value is ready to use.
 type Signal struct {
 	mutex     sync.Mutex // guards the fields below
-	listeners map[listener]struct{}
+	listeners []listener
 	// groupOwner is the event loop to which the last groupMemberCount waiters have moved.
 	groupOwner       any
 	groupMemberCount int
 }
 
-// listener stands for all waiters of one goroutine. notify must not block.
-type listener interface{ notify(topics TopicSet) }
+// listener stands for all waiters of one goroutine. Its methods must not block.
+type listener interface {
+	// getTopics returns the topics that the listener needs. After it adds one, it must notify itself.
+	getTopics() TopicSet
+	notify(topics TopicSet)
+}
 
 // Broadcast schedules a Poll of each exchange that waits for one of topics. An
 // exchange does not miss a broadcast that follows a change its last Poll did not see.
 func (s *Signal) Broadcast(topics TopicSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for listener := range s.listeners {
-		listener.notify(topics)
+	for _, listener := range s.listeners {
+		if awaited := topics & listener.getTopics(); awaited != 0 {
+			listener.notify(awaited)
+		}
 	}
 }
 
-// subscribe also notifies added, which may have missed a broadcast since its Poll.
+// GetAwaitedTopics returns the topics for which exchanges have waited lately. An
+// exchange that starts to wait for another one is polled again without a broadcast.
+func (s *Signal) GetAwaitedTopics() (topics TopicSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listener := range s.listeners {
+		topics |= listener.getTopics()
+	}
+	return topics
+}
+
 func (s *Signal) subscribe(added listener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.listeners == nil {
-		s.listeners = map[listener]struct{}{}
-	}
-	s.listeners[added] = struct{}{}
-	added.notify(AllTopics)
+	s.listeners = append(s.listeners, added)
 }
 
 func (s *Signal) unsubscribe(removed listener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.listeners, removed)
+	s.listeners = slices.DeleteFunc(s.listeners, func(other listener) bool { return other == removed })
 }

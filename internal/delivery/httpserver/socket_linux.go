@@ -60,6 +60,12 @@ func signalEventfd(descriptor int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
+// startTimerfd makes a timerfd expire once, after a positive delay.
+func startTimerfd(descriptor int, delay time.Duration) {
+	schedule := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&schedule)), 0, 0, 0)
+}
+
 // bbrMinWindow is the congestion window, in segments, that BBR keeps for 200 ms in every 10 s (PROBE_RTT).
 const bbrMinWindow = 4
 

@@ -123,6 +123,8 @@ type goroutineWaiter struct {
 	woken   chan struct{}
 }
 
+func (w *goroutineWaiter) getTopics() TopicSet { return AllTopics }
+
 func (w *goroutineWaiter) notify(topics TopicSet) {
 	w.pending.Or(uint32(topics))
 	select {
@@ -140,6 +142,7 @@ func (w *goroutineWaiter) listenTo(signal *Signal) {
 	}
 	if w.signal = signal; signal != nil {
 		signal.subscribe(w)
+		w.notify(AllTopics) // A broadcast may have followed the Poll.
 	}
 }
 

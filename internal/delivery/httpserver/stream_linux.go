@@ -3,6 +3,8 @@ package httpserver
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/delivery/httpserver/tlssession"
 )
 
 // stream is one request on a connection, with the output that its Exchange has
@@ -21,7 +23,7 @@ type stream struct {
 	waitPosition int
 	topic        Topic
 
-	isActive, isHead, isUrgent bool
+	isActive, isHead, isUrgent, hasFastPath bool
 	// needsPoll is set by a broadcast. isDone is set once the body is complete.
 	needsPoll, isDone bool
 
@@ -58,6 +60,7 @@ func (s *stream) poll() *Output {
 	if output.status != 0 {
 		output.fields, s.isUrgent = append(output.fields, loop.dateField), output.isUrgent
 	}
+	s.hasFastPath = output.hasFastPath
 	s.isDone = output.isDone || s.isHead && output.status != 0
 	if !s.isHead {
 		if s.body == nil {
@@ -75,6 +78,9 @@ func (s *stream) poll() *Output {
 
 // moveBody moves size bytes of the pending body to batch.
 func (s *stream) moveBody(batch *batch, size int) {
+	if s.hasFastPath && s.connection.batchBytes == maxBatchBytes {
+		batch.recordBytes = tlssession.LargeRecordBytes
+	}
 	for s.pendingSize -= size; size > 0; {
 		chunk := s.body[s.bodyPosition]
 		if len(chunk) > size {
@@ -110,11 +116,13 @@ type waitList struct {
 	loop *loop
 	// pending has the topics that were broadcast since the last wakeWaiters.
 	pending atomic.Uint32
+	// topics has those that have had a waiter since the sweep before the last. No other one wakes the loop.
+	topics  atomic.Uint32
 	waiters [TopicCount][]*stream
 	// wokenCount is the number of waiters that the last broadcast woke.
 	wokenCount int
-	// wasUsed is cleared by each sweep.
-	wasUsed bool
+	// recentTopics has those that have had a waiter since the last sweep.
+	recentTopics TopicSet
 }
 
 func (l *loop) findWaitList(signal *Signal) *waitList {
@@ -127,19 +135,21 @@ func (l *loop) findWaitList(signal *Signal) *waitList {
 	return list
 }
 
+func (w *waitList) getTopics() TopicSet { return TopicSet(w.topics.Load()) }
+
 func (w *waitList) notify(topics TopicSet) {
 	if w.pending.Or(uint32(topics)) == 0 {
-		mailbox := &w.loop.mailbox
-		mailbox.mutex.Lock()
-		defer mailbox.mutex.Unlock()
-		mailbox.wake()
-		mailbox.signalled = append(mailbox.signalled, w)
+		w.loop.mailbox.postBroadcast(w, w.loop.server)
 	}
 }
 
 func (w *waitList) add(waiter *stream, topic Topic) {
 	waiter.waitList, waiter.topic, waiter.waitPosition = w, topic, len(w.waiters[topic])
-	w.waiters[topic], w.wasUsed = append(w.waiters[topic], waiter), true
+	w.waiters[topic], w.recentTopics = append(w.waiters[topic], waiter), w.recentTopics|1<<topic
+	if w.getTopics()&(1<<topic) == 0 {
+		w.topics.Or(1 << topic)
+		w.notify(1 << topic) // A broadcast may have followed the Poll.
+	}
 }
 
 func (w *waitList) remove(waiter *stream) {
@@ -169,12 +179,14 @@ func (w *waitList) wakeWaiters() {
 	}
 }
 
-// isUnused reports whether no stream has waited here since the previous call.
-func (w *waitList) isUnused() bool {
-	isUnused := !w.wasUsed
-	w.wasUsed = false
-	for _, waiters := range w.waiters {
-		isUnused = isUnused && len(waiters) == 0
+// dropUnusedTopics forgets the topics without a waiter since the previous call, and reports whether any remains.
+func (w *waitList) dropUnusedTopics() bool {
+	for topic, waiters := range w.waiters {
+		if len(waiters) > 0 {
+			w.recentTopics |= 1 << topic
+		}
 	}
-	return isUnused
+	w.topics.Store(uint32(w.recentTopics))
+	w.recentTopics = 0
+	return w.getTopics() != 0
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/protocol/push"
@@ -15,13 +16,15 @@ const chunkRetention = 1500 * time.Millisecond
 
 // chunk is frames that are packaged once for all viewers, ahead of their part.
 type chunk struct {
-	// The Data of Chunk is the end of message.
+	// Chunk has no Data. The message is head and lastFrame, which stays in the memory that it arrived in.
 	push.Chunk
-	message       []byte
-	format        *format
-	timescale     uint32
-	accessVersion uint64
-	arrivalTime   time.Time
+	head, lastFrame []byte
+	// fragmentOffset is the position of the moof box in head.
+	fragmentOffset int
+	format         *format
+	timescale      uint32
+	accessVersion  uint64
+	arrivalTime    time.Time
 	// suffix is the latest result of trimChunk.
 	suffix atomic.Pointer[chunk]
 }
@@ -35,12 +38,15 @@ func newChunk(header push.Chunk, frames []media.Frame, timescale uint32) *chunk 
 	header.Keyframe, header.Start, header.Duration = first.Keyframe, start, media.TicksToDuration(last.DecodeTime+last.Duration, timescale)-start
 	// The fragment is written once, after room for the message's header, whose size depends on it.
 	var room [push.MaxChunkHeaderSize]byte
-	buffer := fmp4.AppendPart(room[:], header.Index, frames)
-	header.Data = buffer[len(room):]
-	encoded := header.AppendHeader(room[:0])
-	message := buffer[len(room)-len(encoded):]
-	copy(message, encoded)
-	return &chunk{Chunk: header, message: message, timescale: timescale}
+	buffer := fmp4.AppendPartStart(room[:], header.Index, frames)
+	encoded := header.AppendHeader(room[:0], len(buffer)-len(room)+len(last.Data))
+	head := buffer[len(room)-len(encoded):]
+	return &chunk{Chunk: header, head: head, lastFrame: last.Data, fragmentOffset: copy(head, encoded), timescale: timescale}
+}
+
+func (c *chunk) writeTo(output *httpserver.Output) {
+	output.Write(c.head)
+	output.Write(c.lastFrame)
 }
 
 func (c *chunk) endFrame() uint64 { return c.FirstFrame + c.FrameCount }
@@ -53,7 +59,7 @@ func trimChunk(whole *chunk, firstFrame uint64) *chunk {
 	if suffix := whole.suffix.Load(); suffix != nil && suffix.FirstFrame == firstFrame {
 		return suffix
 	}
-	frames, err := fmp4.DecodeFragment(whole.Data)
+	frames, err := fmp4.DecodeFragment(slices.Concat(whole.head[whole.fragmentOffset:], whole.lastFrame))
 	if err != nil {
 		return nil
 	}

@@ -25,7 +25,7 @@ type chunkWaker struct {
 // wakeForChunk follows a new chunk of track.
 func (c *channel) wakeForChunk(track media.Track, now time.Time) {
 	if track == media.TrackAudio {
-		c.scheduleWakeups(httpserver.TopicSet(c.next.demandedTracks.With(media.TrackSlate)), now)
+		c.scheduleWakeups(httpserver.AllTopics, now)
 		track = media.TrackIndex
 	}
 	c.setWakeupTime(track, now)
@@ -34,7 +34,7 @@ func (c *channel) wakeForChunk(track media.Track, now time.Time) {
 
 // scheduleWakeups lets each of topics wait for the next chunk of its leading track, while chunks arrive.
 func (c *channel) scheduleWakeups(topics httpserver.TopicSet, now time.Time) {
-	for topic := range media.TrackSet(topics).All() {
+	for topic := range media.TrackSet(topics & c.waker.signal.GetAwaitedTopics()).All() {
 		if c.chunks[topic].isFlowing(now) || c.chunks[media.TrackAudio].isFlowing(now) {
 			c.setWakeupTime(topic, now.Add(c.service.coalescingTimeout))
 		} else {

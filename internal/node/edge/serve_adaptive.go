@@ -137,6 +137,9 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	// A busy node writes the chunks of a whole interval at once.
 	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
+	if !adaptive.controller.IsJoining() && !adaptive.controller.IsConstrained(elapsed) {
+		output.SetFastPath()
+	}
 	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
 }
 

@@ -26,7 +26,7 @@ func (t *trackOutput) writeInit(output *httpserver.Output, format *format) {
 
 func (t *trackOutput) writeChunk(output *httpserver.Output, chunk *chunk) {
 	t.writeInit(output, chunk.format)
-	output.Write(chunk.message)
+	chunk.writeTo(output)
 	if t.cursor.passChunk(chunk); chunk.Keyframe {
 		t.keyframeStart = chunk.Start
 	}
@@ -95,11 +95,11 @@ func (t *trackOutput) writeRemainder(output *httpserver.Output, slot *slot, trac
 	after := t.cursor
 	after.passIndex(entry, track)
 	t.writeInit(output, format)
-	output.Write(slot.loadPart(track).loadRemainder(push.Chunk{
+	slot.loadPart(track).loadRemainder(push.Chunk{
 		Track: track, Index: entry.Index, DiscontinuitySequence: entry.DiscontinuitySequence,
 		Session: after.session, FirstFrame: after.nextFrame - uint64(frameCount), FrameCount: uint64(frameCount),
 		Start: entry.Start, CaptureTime: entry.CaptureTime,
-	}, samples[sentCount:], trackEntry.Timescale).message)
+	}, samples[sentCount:], trackEntry.Timescale).writeTo(output)
 	return true
 }
 

@@ -43,6 +43,11 @@ func AppendPart(buffer []byte, index uint64, frames []media.Frame) []byte {
 	return AppendFragment(buffer, uint32(index)+1, 1, frames)
 }
 
+// AppendPartStart is AppendPart without the data of the last frame, which must follow. frames must not be empty.
+func AppendPartStart(buffer []byte, index uint64, frames []media.Frame) []byte {
+	return appendFragment(buffer, uint32(index)+1, 1, frames, len(frames)-1)
+}
+
 // AppendFragment appends a moof and an mdat box for consecutive frames of one
 // track. It omits per-sample fields that are not needed, because they would add
 // 6% to audio on a link that has room for little else.
@@ -50,9 +55,16 @@ func AppendFragment(buffer []byte, sequenceNumber, trackID uint32, frames []medi
 	if len(frames) == 0 {
 		return buffer
 	}
-	fields, mediaSize := uint32(trunSize), 0
-	for _, frame := range frames {
-		mediaSize += len(frame.Data)
+	return appendFragment(buffer, sequenceNumber, trackID, frames, len(frames))
+}
+
+// appendFragment appends the data of only the first copiedCount frames.
+func appendFragment(buffer []byte, sequenceNumber, trackID uint32, frames []media.Frame, copiedCount int) []byte {
+	fields, mediaSize, copiedSize := uint32(trunSize), 0, 0
+	for position, frame := range frames {
+		if mediaSize += len(frame.Data); position < copiedCount {
+			copiedSize = mediaSize
+		}
 		if frame.Duration != frames[0].Duration {
 			fields |= trunDuration
 		}
@@ -72,7 +84,7 @@ func AppendFragment(buffer []byte, sequenceNumber, trackID uint32, frames []medi
 	moofSize := boxHeaderSize + mfhdSize + trafSize
 	decodeTime := uint64(frames[0].DecodeTime)
 
-	buffer = slices.Grow(buffer, moofSize+boxHeaderSize+mediaSize)
+	buffer = slices.Grow(buffer, moofSize+boxHeaderSize+copiedSize)
 	buffer = appendBox(buffer, moofSize, "moof")
 	buffer = appendBox(buffer, mfhdSize, "mfhd", 0, sequenceNumber)
 	buffer = appendBox(buffer, trafSize, "traf")
@@ -81,7 +93,7 @@ func AppendFragment(buffer []byte, sequenceNumber, trackID uint32, frames []medi
 	buffer = appendBox(buffer, trunBaseSize+len(sampleTable), "trun",
 		boxVersion1|trunDataOffset|fields, uint32(len(frames)), uint32(moofSize+boxHeaderSize))
 	buffer = appendBox(append(buffer, sampleTable...), boxHeaderSize+mediaSize, "mdat")
-	for _, frame := range frames {
+	for _, frame := range frames[:copiedCount] {
 		buffer = append(buffer, frame.Data...)
 	}
 	return buffer

@@ -44,13 +44,15 @@ func (c Chunk) NextPosition() FramePosition {
 }
 
 // AppendTo implements Message.
-func (c Chunk) AppendTo(buffer []byte) []byte { return append(c.AppendHeader(buffer), c.Data...) }
+func (c Chunk) AppendTo(buffer []byte) []byte {
+	return append(c.AppendHeader(buffer, len(c.Data)), c.Data...)
+}
 
 // MaxChunkHeaderSize is the most that AppendHeader appends: three bytes and nine varints.
 const MaxChunkHeaderSize = 3 + 9*binary.MaxVarintLen64
 
-// AppendHeader appends the message without c.Data, which must follow.
-func (c Chunk) AppendHeader(buffer []byte) []byte {
+// AppendHeader appends the message without its data, of which dataSize bytes must follow. It ignores c.Data.
+func (c Chunk) AppendHeader(buffer []byte, dataSize int) []byte {
 	fields := wire.AppendBool(append(make([]byte, 0, MaxChunkHeaderSize), byte(c.Track)), c.Keyframe)
 	for _, value := range [...]uint64{c.Index, c.DiscontinuitySequence, c.Session, c.FirstFrame, c.FrameCount} {
 		fields = binary.AppendUvarint(fields, value)
@@ -58,7 +60,7 @@ func (c Chunk) AppendHeader(buffer []byte) []byte {
 	for _, value := range [...]int64{int64(c.Start), int64(c.Duration), c.CaptureTime.UnixMicro()} {
 		fields = binary.AppendVarint(fields, value)
 	}
-	buffer = binary.AppendUvarint(append(buffer, byte(TypeChunk)), uint64(len(fields)+len(c.Data)))
+	buffer = binary.AppendUvarint(append(buffer, byte(TypeChunk)), uint64(len(fields)+dataSize))
 	return append(buffer, fields...)
 }
 

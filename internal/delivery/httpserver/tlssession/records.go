@@ -159,7 +159,7 @@ func (r *recordLayer) endOutput() {
 }
 
 // seal appends the records of plaintext to output. After a fatal error it appends only the alert.
-func (r *recordLayer) seal(output []byte, plaintext *chunkReader) ([]byte, error) {
+func (r *recordLayer) seal(output []byte, plaintext *chunkReader, recordBytes int) ([]byte, error) {
 	if output, r.handshakeOutput = append(output, r.handshakeOutput...), nil; r.isEnded {
 		if plaintext.size > 0 {
 			return output, errors.New("the TLS session has ended its output")
@@ -174,7 +174,7 @@ func (r *recordLayer) seal(output []byte, plaintext *chunkReader) ([]byte, error
 				return output, fmt.Errorf("update the write key: %w", err)
 			}
 		}
-		size := min(plaintext.size, maxRecordBytes)
+		size := min(plaintext.size, recordBytes)
 		if size == 0 {
 			break
 		}

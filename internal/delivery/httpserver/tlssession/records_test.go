@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,7 @@ func TestWriteKeyIsUpdatedAtItsRecordLimit(t *testing.T) {
 	l, _ := newRecordPeer(t)
 	l.session.records.writeKey.sequence = recordsPerKey - 1
 	client := &recordLayer{readKey: l.session.records.writeKey}
-	data := bytes.Repeat([]byte("a"), 3*maxRecordBytes)
+	data := bytes.Repeat([]byte("a"), 3*SmallRecordBytes)
 	require.NoError(t, l.send(data))
 	var received []byte
 	require.NoError(t, client.receive(l.output, func(content []byte) { received = append(received, content...) }))
@@ -162,11 +163,11 @@ func TestChunksAreSealedAsTheirConcatenation(t *testing.T) {
 		l.exchangeData(t, 1)
 		property.Check(t, func(t *rapid.T) {
 			var chunks [][]byte
-			for index, size := range rapid.SliceOf(rapid.OneOf(rapid.IntRange(0, 3*maxRecordBytes), rapid.Just(maxRecordBytes))).Draw(t, "sizes") {
+			for index, size := range rapid.SliceOf(rapid.OneOf(rapid.IntRange(0, 3*SmallRecordBytes), rapid.Just(SmallRecordBytes))).Draw(t, "sizes") {
 				chunks = append(chunks, bytes.Repeat([]byte{byte(index)}, size))
 			}
 			var err error
-			l.output, err = l.session.Seal(l.output, chunks...)
+			l.output, err = l.session.Seal(l.output, rapid.SampledFrom([]int{SmallRecordBytes, LargeRecordBytes}).Draw(t, "recordBytes"), chunks...)
 			require.NoError(t, err)
 			expected := bytes.Join(chunks, nil)
 			received := make([]byte, len(expected))
@@ -203,7 +204,7 @@ func TestOpenSSLUpdatesKeysWithEachSuite(t *testing.T) {
 				count, err := connection.Read(buffer)
 				require.NoError(t, err)
 				require.NoError(t, session.Receive(buffer[:count], make([]byte, 4096), func(data []byte) { received = append(received, data...) }))
-				sealed, err := session.Seal(nil, received)
+				sealed, err := session.Seal(nil, SmallRecordBytes, received)
 				require.NoError(t, err)
 				_, err = connection.Write(sealed)
 				require.NoError(t, err)
@@ -236,8 +237,12 @@ func BenchmarkSealPart(b *testing.B) {
 	l := newLoopback(b, NewConfig(server), client, 1<<20)
 	require.NoError(b, l.client.Handshake())
 	part := make([]byte, 64<<10)
-	b.SetBytes(int64(len(part)))
-	for b.Loop() {
-		l.output, _ = l.session.Seal(l.output[:0], part)
+	for _, recordBytes := range []int{SmallRecordBytes, LargeRecordBytes, maxPlaintextSize - 1} {
+		b.Run(strconv.Itoa(recordBytes), func(b *testing.B) {
+			b.SetBytes(int64(len(part)))
+			for b.Loop() {
+				l.output, _ = l.session.Seal(l.output[:0], recordBytes, part)
+			}
+		})
 	}
 }

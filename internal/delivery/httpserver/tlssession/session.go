@@ -13,10 +13,14 @@ import (
 	"iter"
 )
 
-// maxRecordBytes of plaintext make a record that fits a TCP segment of any path. A client gets a record only whole,
-// so larger ones hide from a player how fast its bytes arrive, and whether any do. With the content type they
-// are a multiple of the 128 bytes that crypto/cipher encrypts at once.
-const maxRecordBytes = 9*128 - 1
+// The most plaintext of a record. With the content type, both are a multiple of the 128 bytes that crypto/cipher encrypts at once.
+const (
+	// SmallRecordBytes fit a TCP segment of any path. A client gets a record only whole,
+	// so larger ones hide from a player how fast its bytes arrive, and whether any do.
+	SmallRecordBytes = 9*128 - 1
+	// LargeRecordBytes cost less to encrypt, and still arrive within 250 ms if the path collapses to twice the audio bitrate.
+	LargeRecordBytes = 32*128 - 1
+)
 
 // Config is the configuration of a listener's sessions.
 type Config struct{ tls *tls.Config }
@@ -132,16 +136,16 @@ func (s *Session) completeHandshake() {
 }
 
 // Seal appends the session's own messages and the records of the concatenated
-// chunks to output. chunks must be empty until application data has arrived.
-func (s *Session) Seal(output []byte, chunks ...[]byte) (sealed []byte, err error) {
+// chunks, with up to recordBytes in each, to output. chunks must be empty until application data has arrived.
+func (s *Session) Seal(output []byte, recordBytes int, chunks ...[]byte) (sealed []byte, err error) {
 	plaintext := newChunkReader(chunks)
 	if s.records != nil {
-		return s.records.seal(output, &plaintext)
+		return s.records.seal(output, &plaintext, recordBytes)
 	}
 	library, buffers := s.library, &s.library.buffers
 	buffers.output = append(output, buffers.output...)
 	for buffers.isSealing = true; plaintext.size > 0 && err == nil; {
-		library.record = plaintext.appendTo(library.record[:0], min(plaintext.size, maxRecordBytes))
+		library.record = plaintext.appendTo(library.record[:0], min(plaintext.size, recordBytes))
 		_, err = library.tls.Write(library.record)
 	}
 	sealed, buffers.output, buffers.isSealing = buffers.output, nil, false

@@ -37,7 +37,7 @@ func (l *loopback) Write(input []byte) (int, error) {
 }
 
 func (l *loopback) send(plaintext []byte) (err error) {
-	l.output, err = l.session.Seal(l.output, plaintext)
+	l.output, err = l.session.Seal(l.output, SmallRecordBytes, plaintext)
 	return err
 }
 
@@ -121,7 +121,7 @@ func TestEverySegmentOfAResponseYieldsPlaintext(t *testing.T) {
 	server, client := newConfigs()
 	l := newLoopback(t, NewConfig(server), client, segmentSize)
 	l.exchangeData(t, 1)
-	sealed, err := l.session.Seal(nil, make([]byte, responseSize))
+	sealed, err := l.session.Seal(nil, SmallRecordBytes, make([]byte, responseSize))
 	require.NoError(t, err)
 	for segment := range slices.Chunk(sealed, segmentSize) {
 		l.output = append(l.output, segment...)
