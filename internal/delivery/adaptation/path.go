@@ -60,6 +60,8 @@ type write struct {
 type path struct {
 	Sample
 	sampleTime time.Duration
+	// skipTime is that of the latest write without a sample.
+	skipTime time.Duration
 	// writes[:writeCount] are not completely delivered.
 	writes     [maxWriteCount]write
 	writeCount int
@@ -99,7 +101,7 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 	previous, interval, wasBusy := p.Sample, now-p.sampleTime, p.isBusy()
 	p.isBacklogged = isBacklogged
 	if sample.WrittenBytes > previous.WrittenBytes {
-		p.recordWrite(write{p.sampleTime, sample.WrittenBytes})
+		p.recordWrite(write{max(p.sampleTime, p.skipTime), sample.WrittenBytes})
 	}
 	if now-p.periodStart >= baseRoundTripPeriod {
 		p.roundTrips, p.periodStart = [2]time.Duration{sample.RoundTrip, p.roundTrips[0]}, now

@@ -52,6 +52,22 @@ type adaptiveStream struct {
 	window int
 	// hasBytesInFlight is that of this Poll's sample.
 	hasBytesInFlight bool
+	// isSampleSkipped is true if window is what earlier Polls have left of theirs.
+	isSampleSkipped bool
+}
+
+// finishPoll leaves the rest of the window to the next Poll.
+func (a *adaptiveStream) finishPoll(output *httpserver.Output) { a.window -= output.Size() }
+
+// skipSample reports whether this Poll can do without adapt, whose system call is a large share of a frame's cost.
+func (e *exchange) skipSample(output *httpserver.Output, now time.Time) bool {
+	adaptive := e.push.adaptive
+	adaptive.isSampleSkipped = adaptive.hasStarted && adaptive.window > output.Size() && e.push.substitute == e.track &&
+		adaptive.controller.SkipSample(now.Sub(e.startTime))
+	if adaptive.isSampleSkipped {
+		output.SetFastPath()
+	}
+	return adaptive.isSampleSkipped
 }
 
 func toRendition(track media.Track) int {
@@ -137,7 +153,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	// A busy node writes the chunks of a whole interval at once.
 	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
-	if !adaptive.controller.IsJoining() && !adaptive.controller.IsConstrained(elapsed) {
+	if adaptive.controller.IsSteady(elapsed) {
 		output.SetFastPath()
 	}
 	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
@@ -251,7 +267,7 @@ func (e *exchange) isCongested() bool { return e.push.adaptive != nil && e.push.
 
 // isWindowFull reports whether the connection has all the data that it should.
 func (e *exchange) isWindowFull(output *httpserver.Output) bool {
-	return e.push.adaptive != nil && (output.Size() >= e.push.adaptive.window || !e.push.adaptive.hasStarted)
+	return e.push.adaptive != nil && !e.push.adaptive.isSampleSkipped && (output.Size() >= e.push.adaptive.window || !e.push.adaptive.hasStarted)
 }
 
 // finishAdaptivePoll adds padding, and reports whether the next Poll is independent of the channel.

@@ -134,7 +134,10 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	}
 	polledSerial := current.serial
 	if stream.adaptive != nil {
-		e.adapt(output, current, now)
+		defer stream.adaptive.finishPoll(output)
+		if !e.skipSample(output, now) {
+			e.adapt(output, current, now)
+		}
 	}
 	isSettled := stream.settledSerial == polledSerial
 	if !isSettled {
@@ -156,7 +159,7 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 	awaited := e.track
 	if !isLimited {
 		awaited = e.writeVideoChunks(output, current, now)
-		isLimited = output.Size() >= maxPushBatchBytes && e.acceptsChunks() && len(e.channel.chunks[e.track].findUnsent(&stream.video.cursor)) > 0
+		isLimited = output.Size() >= e.getVideoLimit() && e.acceptsChunks() && len(e.channel.chunks[e.track].findUnsent(&stream.video.cursor)) > 0
 	}
 	if isLimited && !e.isWindowFull(output) {
 		return // The batch is full, and the next Poll follows at once.
@@ -207,6 +210,9 @@ func (e *exchange) requireTracks(current *view, now time.Time) *view {
 		current = e.channel.requireVideo(current, e.track, stream.nextVideo, now)
 	} else {
 		e.channel.requireVideo(current, e.track, noIndex, now)
+	}
+	if stream.adaptive != nil && stream.adaptive.controller.IsJoining() {
+		tracks = 0 // Most joins leave their first rendition before its chunks would arrive.
 	}
 	if stream.request.AllowsChunks {
 		e.channel.requireChunks(current, tracks|stream.request.Tracks&(1<<media.TrackAudio), now)
