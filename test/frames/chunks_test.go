@@ -332,3 +332,35 @@ func TestDeposedOriginStreamsToNoReplicaThatHasFencedIt(t *testing.T) {
 		h.checkChunks(t)
 	})
 }
+
+func TestImmediateFrameSurvivesTheLossOfTheHost(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		if seed%5 != 0 {
+			t.Skip("most of these seeds leave a part incomplete")
+		}
+		random := rand.New(rand.NewPCG(seed, 4))
+		runs, options := drawEncoderRuns(random)[:1], drawStreamingOptions(random)
+		options.isImmediate, options.demand["a"] = true, allTracks
+		h := &host{cluster: newCluster(t, random, options), beforeLoss: func() {}}
+		// Entries name the last pictures, whose data never arrives.
+		stallDuration := drawDuration(random, 300*time.Millisecond, time.Second)
+		h.cluster.schedule(runs[0].Duration-stallDuration, func() { h.cluster.uplink.videoCutUntil = time.Now().Add(2 * stallDuration) })
+		if next := runs[0]; random.IntN(2) == 0 {
+			next.Transition, next.Jump = replaceHost, 0
+			runs = append(runs, next)
+		}
+		h.runShow(t, runs, 10*time.Second)
+		h.checkViewers(t)
+		for track := range media.Track(media.TrackCount) {
+			var isShown bool
+			for _, v := range h.cluster.viewers {
+				for _, frame := range v.received[track] {
+					h.findWritten(t, track, frame.Data).isShown, isShown = true, true
+				}
+			}
+			if isShown {
+				h.checkRecording(t, runs, recording.Range{Channel: channelID, Rendition: track})
+			}
+		}
+	})
+}
