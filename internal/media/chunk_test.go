@@ -67,6 +67,8 @@ func TestPartIsRebuiltFromAnyChunksThatCoverIt(t *testing.T) {
 		stored, err := DecodeFrames(nil, payload)
 		require.NoError(t, err)
 		require.Len(t, stored, count)
+		hash, size := HashFrames(stored)
+		require.Equal(t, []any{HashPayload(payload), len(payload)}, []any{hash, size})
 		nextTicks := trackEntry.StartTicks
 		for index, frame := range stored {
 			source := frames[first+index]

@@ -79,11 +79,14 @@ type Frame struct {
 }
 
 // AppendTo appends the encoding of f to a part's payload.
-func (f Frame) AppendTo(payload []byte) []byte {
+func (f Frame) AppendTo(payload []byte) []byte { return append(f.appendHeader(payload), f.Data...) }
+
+// appendHeader appends what precedes f.Data.
+func (f Frame) appendHeader(payload []byte) []byte {
 	payload = binary.AppendVarint(payload, f.DecodeTime)
 	payload = binary.AppendVarint(payload, f.Duration)
 	payload = binary.AppendVarint(payload, f.CompositionOffset)
-	return wire.AppendBytes(wire.AppendBool(payload, f.Keyframe), f.Data)
+	return binary.AppendUvarint(wire.AppendBool(payload, f.Keyframe), uint64(len(f.Data)))
 }
 
 // DecodeFrames appends the frames of payload to frames. Their Data aliases payload.

@@ -1,5 +1,7 @@
 package media
 
+import "github.com/cespare/xxhash/v2"
+
 // frameHeaderSize is an upper estimate of the bytes that Frame.AppendTo adds to a frame's data.
 const frameHeaderSize = 16
 
@@ -9,11 +11,38 @@ const frameHeaderSize = 16
 // A part covers exactly its time range. The first video frame is decoded at the start of the range, and the
 // last one lasts until its end. Composition offsets absorb the difference, so presentation times stay the host's.
 func BuildPayload(trackEntry TrackEntry, frames []Frame) []byte {
+	return EncodeFrames(appendRetimedFrames(make([]Frame, 0, 16), trackEntry, frames))
+}
+
+// EncodeFrames returns the payload with frames.
+func EncodeFrames(frames []Frame) []byte {
 	size := 0
 	for _, frame := range frames {
 		size += len(frame.Data) + frameHeaderSize
 	}
-	payload, nextTicks := make([]byte, 0, size), trackEntry.StartTicks
+	payload := make([]byte, 0, size)
+	for _, frame := range frames {
+		payload = frame.AppendTo(payload)
+	}
+	return payload
+}
+
+// HashFrames returns the HashPayload and the size of EncodeFrames, without copying the frames.
+func HashFrames(frames []Frame) (hash uint64, size int) {
+	digest := xxhash.New()
+	for _, frame := range frames {
+		header := frame.appendHeader(make([]byte, 0, 2*frameHeaderSize))
+		// Digest.Write returns no error.
+		_, _ = digest.Write(header)
+		_, _ = digest.Write(frame.Data)
+		size += len(header) + len(frame.Data)
+	}
+	return digest.Sum64(), size
+}
+
+// appendRetimedFrames appends frames to retimed, with the times that BuildPayload gives them.
+func appendRetimedFrames(retimed []Frame, trackEntry TrackEntry, frames []Frame) []Frame {
+	nextTicks := trackEntry.StartTicks
 	for index, frame := range frames {
 		endTicks := nextTicks + AudioFrameSamples
 		if trackEntry.Track.IsVideo() {
@@ -23,9 +52,9 @@ func BuildPayload(trackEntry TrackEntry, frames []Frame) []byte {
 			frame.CompositionOffset += computeCompositionShift(frame.DecodeTime, nextTicks)
 		}
 		frame.DecodeTime, frame.Duration = nextTicks, endTicks-nextTicks
-		payload, nextTicks = frame.AppendTo(payload), endTicks
+		retimed, nextTicks = append(retimed, frame), endTicks
 	}
-	return payload
+	return retimed
 }
 
 // computeCompositionShift returns what a video part adds to the composition offset of a frame
@@ -49,6 +78,15 @@ func (t TrackEntry) EndFrame() uint64 { return t.FirstFrame + uint64(t.FrameCoun
 // RebuildPayload is BuildPayload for the frames of session in chunks. It returns false unless they have the whole part.
 // chunks must be in ascending order of FirstFrame, and may overlap and have other frames. The caller checks the result's hash.
 func RebuildPayload(session uint64, trackEntry TrackEntry, chunks []*Chunk) (payload []byte, isComplete bool) {
+	frames, isComplete := RebuildFrames(session, trackEntry, chunks)
+	if !isComplete {
+		return nil, false
+	}
+	return EncodeFrames(frames), true
+}
+
+// RebuildFrames returns the frames of RebuildPayload. Their Data aliases chunks.
+func RebuildFrames(session uint64, trackEntry TrackEntry, chunks []*Chunk) (rebuilt []Frame, isComplete bool) {
 	if !trackEntry.HasOnlyHostFrames() {
 		return nil, false
 	}
@@ -64,7 +102,7 @@ func RebuildPayload(session uint64, trackEntry TrackEntry, chunks []*Chunk) (pay
 		}
 		end := min(chunk.EndFrame(), trackEntry.EndFrame())
 		if frames, next = append(frames, decoded[next-chunk.FirstFrame:end-chunk.FirstFrame]...), end; next == trackEntry.EndFrame() {
-			return BuildPayload(trackEntry, frames), true
+			return appendRetimedFrames(make([]Frame, 0, len(frames)), trackEntry, frames), true
 		}
 	}
 	return nil, false

@@ -179,7 +179,7 @@ func (s *ageSink) record(frame uint64, sentAt time.Time) {
 
 func (s *ageSink) PutEntry(entry *media.IndexEntry, _ []byte) { s.entry = entry }
 
-func (s *ageSink) PutVideo(_ media.Track, index uint64, _ []byte) {
+func (s *ageSink) PutVideo(_ media.Track, index uint64, _ ...[]byte) {
 	for frame := range uint64(framesPerPart) {
 		s.record(index*framesPerPart+frame, s.entry.CaptureTime.Add(time.Duration(index-s.entry.Index)*partDuration+time.Duration(frame)*partDuration/framesPerPart))
 	}

@@ -71,7 +71,7 @@ func (n *queueNetwork) deliverMessages() {
 type discardingSink struct{ chunkCount, partCount int }
 
 func (*discardingSink) PutEntry(*media.IndexEntry, []byte)            {}
-func (s *discardingSink) PutVideo(media.Track, uint64, []byte)        { s.partCount++ }
+func (s *discardingSink) PutVideo(media.Track, uint64, ...[]byte)     { s.partCount++ }
 func (*discardingSink) AnnounceDelay(time.Duration)                   {}
 func (s *discardingSink) PutChunk(*media.Chunk)                       { s.chunkCount++ }
 func (*discardingSink) PutPlaylist(media.Track, uint64, hls.Playlist) {}

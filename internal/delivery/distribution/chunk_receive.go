@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/delivery/stage"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -48,12 +49,15 @@ func (s *stream) rebuildPart(r *row, received *item) {
 		return
 	}
 	whole := *received
+	var video *stage.Part
 	if received.offset > 0 {
 		startedAt := time.Now()
 		frames := rebuildFrames(part, chunks)
-		current.hasMismatch = media.HashPayload(frames) != part.hash
-		if whole.payload = frames; len(received.payload) > 0 {
-			whole.payload = slices.Concat(received.payload, frames)
+		hash, size := media.HashFrames(frames)
+		if current.hasMismatch = frames == nil || hash != part.hash; received.track.IsVideo() {
+			video = stage.NewRebuiltPart(toMediaIndex(r.index), frames, size)
+		} else {
+			whole.payload = slices.Concat(received.payload, media.EncodeFrames(frames))
 		}
 		s.meter.rebuildTime += time.Since(startedAt)
 	}
@@ -63,17 +67,20 @@ func (s *stream) rebuildPart(r *row, received *item) {
 		s.repair.fetchMismatch(r, received.track)
 		return
 	}
-	s.hub.metrics.rebuiltParts.Inc()
-	s.putPart(r, &whole)
+	if s.hub.metrics.rebuiltParts.Inc(); video != nil {
+		s.storePart(r, received, video)
+	} else {
+		s.putPart(r, &whole)
+	}
 }
 
-// rebuildFrames returns the encoded frames of part, or nil if one of found is malformed.
-func rebuildFrames(part *partFrames, found []*heldChunk) []byte {
+// rebuildFrames returns the frames of part, or nil if one of found is malformed.
+func rebuildFrames(part *partFrames, found []*heldChunk) []media.Frame {
 	chunks := make([]*media.Chunk, 0, 16)
 	for _, held := range found {
 		chunks = append(chunks, held.Chunk)
 	}
-	frames, _ := media.RebuildPayload(part.session, part.TrackEntry, chunks)
+	frames, _ := media.RebuildFrames(part.session, part.TrackEntry, chunks)
 	return frames
 }
 

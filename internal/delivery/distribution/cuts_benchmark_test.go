@@ -215,7 +215,7 @@ func (s *timingSink) PutEntry(entry *media.IndexEntry, _ []byte) {
 	s.cutTimes[entry.Index], s.newest = entry.CaptureTime.Add(entry.Duration), entry.Index
 }
 
-func (s *timingSink) PutVideo(track media.Track, index uint64, _ []byte) {
+func (s *timingSink) PutVideo(track media.Track, index uint64, _ ...[]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if track == topTrack {

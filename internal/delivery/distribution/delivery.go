@@ -144,21 +144,17 @@ func getAvailable(renditions, shed, demanded media.TrackSet) (available media.Tr
 	return available
 }
 
-// deliverVideo packages a demanded part as soon as it is held, and passes it to
-// the Sink once it is saved and its entry is delivered.
+// deliverVideo passes a demanded part to the Sink once it is saved and its entry is delivered.
 func (d *delivery) deliverVideo(r *row, track media.Track) {
-	if d == nil || !r.isHeld(track) || r.delivered.Contains(track) || !d.demand.Tracks.Contains(track) || r.index < d.floors[track] {
+	if d == nil || !r.isSaved(track) || !r.delivered.Contains(media.TrackIndex) || r.delivered.Contains(track) || !d.demand.Tracks.Contains(track) || r.index < d.floors[track] {
 		return
 	}
-	packaged, isValid := d.stream.encodePart(r, track, stage.FormPackaged)
-	if !isValid {
-		r.delivered = r.delivered.With(track)
-	} else if r.isSaved(track) && r.delivered.Contains(media.TrackIndex) {
-		r.delivered = r.delivered.With(track)
-		if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {
-			d.subscription.sink.PutVideo(track, r.entry.Index, packaged)
-			d.cursors[track].observePart(r.entry, trackEntry)
-			d.deliverChunks(track)
-		}
+	r.delivered = r.delivered.With(track)
+	if pieces, err := r.slots[track].part.PackageVideo(&d.stream.meter.stageTimes); err != nil {
+		d.stream.hub.reportInvalid(d.stream.channel, err)
+	} else if trackEntry, _ := r.entry.FindTrack(track); trackEntry.Present {
+		d.subscription.sink.PutVideo(track, r.entry.Index, pieces...)
+		d.cursors[track].observePart(r.entry, trackEntry)
+		d.deliverChunks(track)
 	}
 }

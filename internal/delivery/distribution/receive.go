@@ -106,24 +106,26 @@ func (s *stream) receivePosition(src *source, received *item) {
 
 // putPart stores a whole payload.
 func (s *stream) putPart(r *row, received *item) {
-	current := r.ensureSlot(received.track)
-	isNew := current.accepts(received.hash, received.epoch)
-	if isNew {
-		part, err := stage.NewPart(received.track, toMediaIndex(r.index), received.getForm(), received.payload)
-		if err != nil {
-			s.hub.reportInvalid(s.channel, err)
-			return
-		}
-		current.part, current.hash, current.epoch = part, received.hash, received.epoch
-		current.size, current.isBackfill = len(received.payload), received.has(flagBackfill)
-		current.incomplete, current.hasMismatch, current.prefix, s.epoch = nil, false, nil, max(s.epoch, received.epoch)
-		current.frames = s.findFrames(r, received)
-		s.window.addHeldBytes(r, current.size)
-		s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
-	} else {
+	if !r.ensureSlot(received.track).accepts(received.hash, received.epoch) {
 		s.meter.measureDuplicate(len(received.payload))
+		s.settleSlot(r, received.track, false)
+	} else if part, err := stage.NewPart(received.track, toMediaIndex(r.index), received.getForm(), received.payload); err != nil {
+		s.hub.reportInvalid(s.channel, err)
+	} else {
+		s.storePart(r, received, part)
 	}
-	s.settleSlot(r, received.track, isNew)
+}
+
+// storePart puts the part of received in its slot, which must accept it.
+func (s *stream) storePart(r *row, received *item, part *stage.Part) {
+	current := r.slots[received.track]
+	current.part, current.hash, current.epoch = part, received.hash, received.epoch
+	current.size, current.isBackfill = part.Size(), received.has(flagBackfill)
+	current.incomplete, current.hasMismatch, current.prefix, s.epoch = nil, false, nil, max(s.epoch, received.epoch)
+	current.frames = s.findFrames(r, received)
+	s.window.addHeldBytes(r, current.size)
+	s.meter.bitrates.addPart(received.track, toMediaIndex(r.index), current.size)
+	s.settleSlot(r, received.track, true)
 }
 
 // settleSlot forwards and releases whatever a new part or a new notice allows.

@@ -601,10 +601,10 @@ func (v *viewer) PutEntry(entry *media.IndexEntry, audio []byte) {
 	}
 }
 
-func (v *viewer) PutVideo(track media.Track, index uint64, part []byte) {
+func (v *viewer) PutVideo(track media.Track, index uint64, pieces ...[]byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.assertPart(track, index, part)
+	v.assertPart(track, index, slices.Concat(pieces...))
 	_, isDuplicate := v.videoAges[track][index]
 	assert.False(v.t, isDuplicate, "%s/%d is delivered twice", track, index)
 	position := slices.IndexFunc(v.entries, func(entry *media.IndexEntry) bool { return entry.Index == index })

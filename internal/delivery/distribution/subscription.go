@@ -18,8 +18,8 @@ type Sink interface {
 	// Sink gets the whole live window. audio is an fMP4 part: silence if the
 	// track is not present, and nil if the channel has no audio.
 	PutEntry(entry *media.IndexEntry, audio []byte)
-	// PutVideo delivers an fMP4 part after its entry, in any order.
-	PutVideo(track media.Track, index uint64, part []byte)
+	// PutVideo delivers an fMP4 part after its entry, in any order. It is the concatenation of pieces.
+	PutVideo(track media.Track, index uint64, pieces ...[]byte)
 	// PutChunk delivers frames of a track in Demand.Streamed before their part, not packaged. The
 	// release policy, the origin's epoch and the access version allow viewers to have them, and the
 	// last entry has their discontinuity sequence. Each frame is delivered at most once. The first one

@@ -43,6 +43,14 @@ type Part struct {
 	// record is set for an index record, and is in recordForm.
 	record     *media.IndexRecord
 	recordForm Form
+	// frames stands for the saved form of a video part, of framesSize bytes, until that is needed.
+	frames     []media.Frame
+	framesSize int
+}
+
+// NewRebuiltPart returns the video part at index with frames, whose saved form has size bytes.
+func NewRebuiltPart(index uint64, frames []media.Frame, size int) *Part {
+	return &Part{index: index, frames: frames, framesSize: size}
 }
 
 // NewPart returns the part of track at index whose payload is in form.
@@ -65,7 +73,7 @@ func NewPart(track media.Track, index uint64, form Form, payload []byte) (*Part,
 // Entry returns the entry of an index record.
 func (p *Part) Entry() *media.IndexEntry { return &p.record.Entry }
 
-// GetFrames returns the encoded frames at the end of the payload, or nil if they are packaged.
+// GetFrames returns the encoded frames at the end of the payload, or nil if they are packaged or not encoded yet.
 func (p *Part) GetFrames() []byte {
 	switch {
 	case p.record == nil:
@@ -81,7 +89,7 @@ func (p *Part) Size() (size int) {
 	for _, payload := range p.payloads {
 		size += len(payload)
 	}
-	return size
+	return size + p.framesSize
 }
 
 // Encode returns the payload in form. It fails for a form that precedes the
@@ -89,6 +97,11 @@ func (p *Part) Size() (size int) {
 func (p *Part) Encode(form Form, times *Times) ([]byte, error) {
 	switch {
 	case p.payloads[form] != nil:
+	case p.frames != nil && form == FormSaved:
+		p.payloads[form], p.frames, p.framesSize = media.EncodeFrames(p.frames), nil, 0
+	case p.frames != nil && form == FormPackaged:
+		defer times.addSince(plan.StagePackage, time.Now())
+		p.payloads[form] = fmp4.AppendPart(nil, p.index, p.frames)
 	case p.record != nil && p.recordForm <= form:
 		if err := p.convertRecord(form, times); err != nil {
 			return nil, err
@@ -116,7 +129,20 @@ func (p *Part) Encode(form Form, times *Times) ([]byte, error) {
 }
 
 // DropSavedForm frees the saved form of a video part that is packaged.
-func (p *Part) DropSavedForm() { p.payloads[FormSaved] = nil }
+func (p *Part) DropSavedForm() { p.payloads[FormSaved], p.frames, p.framesSize = nil, nil, 0 }
+
+// PackageVideo returns pieces whose concatenation is the packaged form of a video part. It copies no frame.
+func (p *Part) PackageVideo(times *Times) (pieces [][]byte, err error) {
+	if packaged := p.payloads[FormPackaged]; packaged != nil {
+		return [][]byte{packaged}, nil
+	}
+	defer times.addSince(plan.StagePackage, time.Now())
+	frames := p.frames
+	if frames == nil {
+		frames, err = media.DecodeFrames(make([]media.Frame, 0, 16), p.payloads[FormSaved])
+	}
+	return fmp4.SplitPart(p.index, frames), err
+}
 
 // PackageAudio returns the audio of an index record as fMP4: silence in config
 // if the track is not present, and nil if the entry has no audio track.

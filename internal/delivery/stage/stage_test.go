@@ -1,6 +1,7 @@
 package stage_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +65,29 @@ func TestEveryCutYieldsTheCanonicalBytes(t *testing.T) {
 		packaged, err := crossLink(t, video, media.TrackVideo0, cut).Encode(stage.FormPackaged, &stage.Times{})
 		require.NoError(t, err)
 		require.Equal(t, expected, packaged, "video at cut %d", cut)
+		pieces, err := crossLink(t, video, media.TrackVideo0, cut).PackageVideo(&stage.Times{})
+		require.NoError(t, err)
+		require.Equal(t, expected, slices.Concat(pieces...), "pieces at cut %d", cut)
+	}
+}
+
+func TestRebuiltPartYieldsTheCanonicalBytesInAnyOrder(t *testing.T) {
+	saved := newFrames(6, 500)
+	frames, err := media.DecodeFrames(nil, saved)
+	require.NoError(t, err)
+	expected := map[stage.Form][]byte{stage.FormSaved: saved, stage.FormPackaged: fmp4.AppendPart(nil, 10, frames)}
+	for _, forms := range [][]stage.Form{{stage.FormSaved, stage.FormPackaged}, {stage.FormPackaged, stage.FormSaved}} {
+		part := stage.NewRebuiltPart(10, frames, len(saved))
+		require.Equal(t, len(saved), part.Size())
+		for _, form := range forms {
+			pieces, err := part.PackageVideo(&stage.Times{})
+			require.NoError(t, err)
+			require.Equal(t, expected[stage.FormPackaged], slices.Concat(pieces...))
+			payload, err := part.Encode(form, &stage.Times{})
+			require.NoError(t, err)
+			require.Equal(t, expected[form], payload)
+		}
+		require.Equal(t, len(saved)+len(expected[stage.FormPackaged]), part.Size())
 	}
 }
 

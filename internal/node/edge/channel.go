@@ -172,14 +172,14 @@ func (c *channel) trimWindow(now time.Time) window {
 }
 
 // PutVideo implements feed.Sink.
-func (c *channel) PutVideo(track media.Track, index uint64, data []byte) {
-	c.put(index, 0, func() { c.addVideo(track, index, data) })
+func (c *channel) PutVideo(track media.Track, index uint64, pieces ...[]byte) {
+	c.put(index, 0, func() { c.addVideo(track, index, pieces) })
 }
 
-func (c *channel) addVideo(track media.Track, index uint64, data []byte) {
+func (c *channel) addVideo(track media.Track, index uint64, pieces [][]byte) {
 	now := c.service.now()
 	if slot := c.next.find(index); slot != nil {
-		added := newPart(track, index, data)
+		added := newPart(track, index, pieces...)
 		added.arrivalTime = now
 		slot.tracks[track].part.Store(added)
 		if slot.arrivalTime.Sub(c.requestTime[track]) > backfillTimeout {

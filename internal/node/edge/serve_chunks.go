@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
@@ -80,7 +81,7 @@ func (t *trackOutput) writePart(output *httpserver.Output, slot *slot, track med
 	}
 	t.writeInit(output, slot.formats[track])
 	output.Write(part.pushHeader)
-	output.Write(part.data)
+	part.writeFragment(output)
 }
 
 // writeRemainder writes the unsent samples of a part as a chunk. It reports false if that is the whole part.
@@ -108,7 +109,7 @@ func (p *part) loadSamples() []media.Frame {
 	if samples := p.samples.Load(); samples != nil {
 		return *samples
 	}
-	samples, _ := fmp4.DecodeFragment(p.data) // The viewer then gets the whole part.
+	samples, _ := fmp4.DecodeFragment(slices.Concat(p.pieces...)) // The viewer then gets the whole part.
 	p.samples.Store(&samples)
 	return samples
 }

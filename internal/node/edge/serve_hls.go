@@ -182,7 +182,7 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	}
 	for _, slot := range slots {
 		part, _ := e.selectPart(slot)
-		output.Write(part.data)
+		part.writeFragment(output)
 	}
 	e.continuity.recordResponse(now)
 	e.channel.usage.servedParts[servedTrack].Add(int32(len(slots)))

@@ -44,6 +44,6 @@ func (s *slot) loadSilence() *part {
 	if err != nil {
 		panic(fmt.Errorf("encode the silence of index %d: %w", s.entry.Index, err))
 	}
-	cached.Store(&part{data: data})
+	cached.Store(&part{pieces: [][]byte{data}})
 	return cached.Load()
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/filler"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -51,7 +52,9 @@ const (
 
 // part is an fMP4 fragment and the start of its push message.
 type part struct {
-	pushHeader, data []byte
+	pushHeader []byte
+	// The fragment is the concatenation of pieces.
+	pieces [][]byte
 	// arrivalTime is set on video from the feed.
 	arrivalTime time.Time
 	// samples and remainder are set once a viewer has only some of the frames from chunks.
@@ -59,8 +62,18 @@ type part struct {
 	remainder atomic.Pointer[chunk]
 }
 
-func newPart(track media.Track, index uint64, data []byte) *part {
-	return &part{pushHeader: push.Part{Track: track, Index: index, Data: data}.AppendHeader(nil), data: data}
+func newPart(track media.Track, index uint64, pieces ...[]byte) *part {
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	return &part{pushHeader: push.Part{Track: track, Index: index}.AppendHeader(nil, size), pieces: pieces}
+}
+
+func (p *part) writeFragment(output *httpserver.Output) {
+	for _, piece := range p.pieces {
+		output.Write(piece)
+	}
 }
 
 // age returns the age of the slot's oldest sample.
@@ -88,7 +101,7 @@ func (s *slot) loadPart(track media.Track) *part {
 func (s *slot) getEmptyPartMessage(track media.Track) []byte {
 	message := s.tracks[track].emptyPartMessage.Load()
 	if message == nil {
-		message = new(push.Part{Track: track, Index: s.entry.Index}.AppendHeader(nil))
+		message = new(push.Part{Track: track, Index: s.entry.Index}.AppendTo(nil))
 		s.tracks[track].emptyPartMessage.Store(message)
 	}
 	return *message

@@ -48,6 +48,18 @@ func AppendPartStart(buffer []byte, index uint64, frames []media.Frame) []byte {
 	return appendFragment(buffer, uint32(index)+1, 1, frames, len(frames)-1)
 }
 
+// SplitPart returns pieces whose concatenation is AppendPart. All but the first are the Data of frames.
+func SplitPart(index uint64, frames []media.Frame) [][]byte {
+	if len(frames) == 0 {
+		return nil
+	}
+	pieces := append(make([][]byte, 0, 1+len(frames)), appendFragment(nil, uint32(index)+1, 1, frames, 0))
+	for _, frame := range frames {
+		pieces = append(pieces, frame.Data)
+	}
+	return pieces
+}
+
 // AppendFragment appends a moof and an mdat box for consecutive frames of one
 // track. It omits per-sample fields that are not needed, because they would add
 // 6% to audio on a link that has room for little else.

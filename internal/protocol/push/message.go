@@ -211,12 +211,14 @@ func (i Init) AppendTo(buffer []byte) []byte {
 }
 
 // AppendTo implements Message.
-func (p Part) AppendTo(buffer []byte) []byte { return append(p.AppendHeader(buffer), p.Data...) }
+func (p Part) AppendTo(buffer []byte) []byte {
+	return append(p.AppendHeader(buffer, len(p.Data)), p.Data...)
+}
 
-// AppendHeader appends everything that precedes Data, so Data need not be copied.
-func (p Part) AppendHeader(buffer []byte) []byte {
+// AppendHeader appends the message without its data, of which dataSize bytes must follow. It ignores p.Data.
+func (p Part) AppendHeader(buffer []byte, dataSize int) []byte {
 	fields := binary.AppendUvarint(append(make([]byte, 0, 16), byte(p.Track)), p.Index)
-	buffer = binary.AppendUvarint(append(buffer, byte(TypePart)), uint64(len(fields)+len(p.Data)))
+	buffer = binary.AppendUvarint(append(buffer, byte(TypePart)), uint64(len(fields)+dataSize))
 	return append(buffer, fields...)
 }
 

@@ -67,7 +67,7 @@ func (a *audience) PutEntry(entry *media.IndexEntry, _ []byte) {
 	a.entryAt = a.edge.node.scheduler.now
 }
 
-func (a *audience) PutVideo(track media.Track, index uint64, _ []byte) { a.addPart(track, index) }
+func (a *audience) PutVideo(track media.Track, index uint64, _ ...[]byte) { a.addPart(track, index) }
 
 // PutChunk checks that no frame comes twice or has another's bytes.
 func (a *audience) PutChunk(chunk *media.Chunk) {
