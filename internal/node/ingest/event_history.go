@@ -17,6 +17,8 @@ type eventLog struct {
 	saved []*eventRecord
 	// lostBefore is the time before which entries were saved that no replica has any longer, or zero.
 	lostBefore time.Time
+	// showStartIndex is the first entry of the history's last show, or 0 if that is older than the history.
+	showStartIndex uint64
 	// earlierShowStartedAt is the start of the last show of the earlier generations, or zero if that is older than the history.
 	earlierShowStartedAt time.Time
 	// earlierEnd describes the last entry of the earlier generations, or is nil if the history has none.
@@ -153,6 +155,8 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 	defer cancel()
 	history := newEventLog()
 	var last *media.IndexRecord
+	var previous *showPosition
+	var showStartedAt time.Time
 	for record, err := range s.reader.ScanIndex(ctx, key.channel, s.env.Transport.Now().Add(-eventRetention), time.Time{}) {
 		var followsLoss bool
 		if err == nil {
@@ -164,13 +168,13 @@ func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
 		if last = record; followsLoss {
 			history.lostBefore = record.Entry.CaptureTime.Add(record.Entry.CutDelay)
 		}
-		if entry := &record.Entry; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
-			previous, current := history.earlierEnd, newShowPosition(record)
-			if previous == nil && startsGeneration(entry) && history.lostBefore.IsZero() ||
-				previous != nil && (previous.endsShow || startsGeneration(entry) && !s.isShowContinued(key.channel, previous, current.session, getCutTime(entry))) {
-				history.earlierShowStartedAt = entry.CaptureTime
-			}
-			history.earlierEnd = current
+		entry, current := &record.Entry, newShowPosition(record)
+		if previous == nil && startsGeneration(entry) && history.lostBefore.IsZero() ||
+			previous != nil && (previous.endsShow || startsGeneration(entry) && !s.isShowContinued(key.channel, previous, current.session, getCutTime(entry))) {
+			showStartedAt, history.showStartIndex = entry.CaptureTime, entry.Index
+		}
+		if previous = current; media.GenerationOf(entry.Index) < media.GenerationOf(key.nextIndex) {
+			history.earlierShowStartedAt, history.earlierEnd = showStartedAt, current
 		}
 		// The data would otherwise keep the record's audio in memory.
 		for position, event := range record.Entry.Events {

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 const (
 	// maxStatusWait is how long the origin delays a status that has no new event.
 	maxStatusWait = 2 * time.Second
-	// maxStatusEventCount bounds a status, which shares the seller's connection with the acknowledgements.
-	maxStatusEventCount = 20
 	// activityInterval is the time between two queries of the controllers, for all sellers of a node together.
 	activityInterval = 2 * time.Second
 	// maxActivityAge is the age from which a viewer count is unknown.
@@ -34,8 +31,9 @@ func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequ
 	}
 	origin := s.env.Self.Name
 	for deadline := time.Now().Add(maxStatusWait); ctx.Err() == nil; time.Sleep(tickInterval) {
+		var known knownEvents
 		if !s.withShow(request.Channel, func(show *show) {
-			status.State, status.Events = string(show.findState()), show.listStatusEvents(request)
+			status.State, known = string(show.findState()), show.findKnownEvents(request.AfterSequence)
 		}) {
 			show, err := GetShowStatus(ctx, s.env, request.Channel)
 			if err != nil {
@@ -43,6 +41,9 @@ func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequ
 			}
 			status.State, origin = string(show.State), show.Origin
 			break
+		}
+		if status.Events, err = s.listStatusEvents(known, request); err != nil {
+			return status, err
 		}
 		if !request.Waits || len(status.Events) > 0 || time.Now().After(deadline) {
 			break
@@ -59,19 +60,6 @@ func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequ
 	}
 	status.SocketURLs = listSocketURLs(s.env.Directory.Members(), s.listPublishURLs(request.Channel, origin))
 	return status, nil
-}
-
-// listStatusEvents returns maxStatusEventCount events of the current show: the next ones for a caller that follows them, and otherwise the newest.
-func (s *show) listStatusEvents(request browser.StatusRequest) (events []browser.Event) {
-	for _, record := range slices.Backward(s.events.saved) {
-		event := record.saved
-		if !request.Waits && len(events) == maxStatusEventCount || event.Sequence <= request.AfterSequence || event.ProgramTime.Before(s.liveSince.Add(-maxNodeClockError)) {
-			break
-		}
-		events = append(events, browser.Event{Sequence: event.Sequence, Type: event.Type, Data: event.Data, Time: event.ProgramTime})
-	}
-	slices.Reverse(events)
-	return events[:min(len(events), maxStatusEventCount)]
 }
 
 // activityCache holds the controllers' latest answer, so that no status waits for one.

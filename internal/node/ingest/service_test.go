@@ -55,6 +55,8 @@ type fixture struct {
 	rejectsWebhooks atomic.Bool
 	// replicas maps the name of each running node to its *replica.Service.
 	replicas sync.Map
+	// services maps the name of each node to the *Service of its latest process.
+	services sync.Map
 	// observers maps the name of each node to the *chunkObserver of its latest process.
 	observers sync.Map
 }
@@ -113,6 +115,7 @@ func (f *fixture) startServices(node *servicetest.Node) *Service {
 		defer f.replicas.Delete(node.Self.Name)
 		return replicas.Run(ctx)
 	})
+	f.services.Store(node.Self.Name, hosts)
 	node.Run(hosts.Run)
 	return hosts
 }

@@ -34,6 +34,8 @@ type show struct {
 	startedAt  time.Time
 	// liveSince is the cluster time at which the first entry of the current show was saved, as far as this origin knows.
 	liveSince time.Time
+	// liveSinceIndex is the index of that entry.
+	liveSinceIndex uint64
 	// generationStartedAt is when the first entry of the generation was cut, or zero if this origin does not have it.
 	generationStartedAt time.Time
 	// mayContinueShow is true during the first show of a later generation, if this origin has started it or has its first entry.
@@ -61,7 +63,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	for _, record := range tail {
 		entry := &record.Entry
 		if startsGeneration(entry) || s.lastSaved != nil && s.lastSaved.EndOfShow {
-			s.liveSince = getCutTime(entry)
+			s.liveSince, s.liveSinceIndex = getCutTime(entry), entry.Index
 		}
 		s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 		s.setLastSaved(&record.Entry)
@@ -203,7 +205,7 @@ func (s *show) tick() bool {
 
 func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	if s.findState() == StateEnded {
-		s.liveSince = s.service.env.Transport.Now()
+		s.liveSince, s.liveSinceIndex = s.service.env.Transport.Now(), entry.Index
 	}
 	s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 	previous := s.state
