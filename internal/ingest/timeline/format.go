@@ -38,6 +38,9 @@ func ValidateConfig(config media.TrackConfig) error {
 }
 
 func newFormat(config media.TrackConfig) (*format, error) {
+	if config.Track.IsVideo() {
+		config.Data = bitstream.RemoveOutdatedSets(config.Data)
+	}
 	result, err := parseFormat(config)
 	if err == nil {
 		_, err = fmp4.EncodeInit(config)

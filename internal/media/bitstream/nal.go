@@ -42,9 +42,19 @@ func NALUnits(accessUnit []byte) iter.Seq[[]byte] {
 
 // EncodeAVCConfig returns an AVCDecoderConfigurationRecord with 4-byte NAL unit lengths. sps has at least 4 bytes.
 func EncodeAVCConfig(sps, pps []byte) []byte {
-	record := []byte{1, sps[1], sps[2], sps[3], 0xff, 0xe1}
-	record = append(binary.BigEndian.AppendUint16(record, uint16(len(sps))), sps...)
-	return append(binary.BigEndian.AppendUint16(append(record, 1), uint16(len(pps))), pps...)
+	return encodeAVCConfigLists([][]byte{sps}, [][]byte{pps})
+}
+
+func encodeAVCConfigLists(sequenceSets, pictureSets [][]byte) []byte {
+	appendSets := func(record []byte, sets [][]byte) []byte {
+		for _, set := range sets {
+			record = append(binary.BigEndian.AppendUint16(record, uint16(len(set))), set...)
+		}
+		return record
+	}
+	first := sequenceSets[0]
+	record := appendSets([]byte{1, first[1], first[2], first[3], 0xff, 0xe0 | byte(len(sequenceSets))}, sequenceSets)
+	return appendSets(append(record, byte(len(pictureSets))), pictureSets)
 }
 
 // ParseAVCConfig returns the parameter sets of an AVCDecoderConfigurationRecord

@@ -123,3 +123,39 @@ func ReadInBandConfig(accessUnit []byte) []byte {
 	}
 	return nil
 }
+
+// RemoveOutdatedSets returns record, an AVCDecoderConfigurationRecord, with only the parameter sets that a decoder keeps: the
+// last of each identifier, and no SPS without a PPS. The last PPS and its SPS come first, because those describe the track.
+// A record with one set of each kind, or with a malformed one, is returned as it is.
+func RemoveOutdatedSets(record []byte) []byte {
+	sequenceSets, pictureSets, err := ParseAVCConfig(record)
+	if err != nil || len(sequenceSets)+len(pictureSets) == 2 {
+		return record
+	}
+	var sets ParameterSets
+	for _, unit := range slices.Concat(sequenceSets, pictureSets) {
+		if _, _, err := sets.Add(unit); err != nil {
+			return record
+		}
+	}
+	var keptSequenceSets, keptPictureSets [][]byte
+	for _, unit := range slices.Backward(pictureSets) {
+		reader := newHeaderReader(unit)
+		if sps, pps := sets.FindActive(reader.readGolomb("pic_parameter_set_id", 255)); sps != nil {
+			keptSequenceSets, keptPictureSets = appendIfMissing(keptSequenceSets, sps.received), appendIfMissing(keptPictureSets, pps)
+		}
+	}
+	if len(keptSequenceSets) == 0 || len(keptSequenceSets) == 1 && len(sequenceSets) == 1 && len(keptPictureSets) == len(pictureSets) {
+		return record
+	}
+	reduced := encodeAVCConfigLists(keptSequenceSets, keptPictureSets)
+	reduced[4] = record[4] // lengthSizeMinusOne
+	return reduced
+}
+
+func appendIfMissing(units [][]byte, unit []byte) [][]byte {
+	if slices.ContainsFunc(units, func(known []byte) bool { return bytes.Equal(known, unit) }) {
+		return units
+	}
+	return append(units, unit)
+}
