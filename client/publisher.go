@@ -210,11 +210,8 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 // Configure declares a track, or changes its configuration from its next frame
 // on. Declare all tracks before the first frame, so that the show starts with them.
 func (p *Publisher) Configure(config TrackConfig) error {
-	if config.Track != media.TrackAudio && (!config.Track.IsVideo() || int(config.Track) >= media.TrackCount) {
-		return fmt.Errorf("track %s must be audio or v0 to v%d", config.Track, media.MaxRenditions-1)
-	}
-	if size := len(config.Data); size == 0 || size > publish.MaxConfigSize {
-		return fmt.Errorf("configuration size %d of track %s must be 1 to %d", size, config.Track, publish.MaxConfigSize)
+	if err := validateConfig(config); err != nil {
+		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -226,7 +223,21 @@ func (p *Publisher) Configure(config TrackConfig) error {
 }
 
 // WriteFrame queues frame and never blocks. Write each track's frames in decode order.
-func (p *Publisher) WriteFrame(frame HostFrame) error {
+func (p *Publisher) WriteFrame(frame HostFrame) error { return p.queueFrame(frame, nil) }
+
+// RecordFrame is WriteFrame for a video frame that viewers must not get. It has config, and its track need not be declared.
+// An origin of protocol version 1 cannot save such a frame, which is then reported as discarded.
+func (p *Publisher) RecordFrame(frame HostFrame, config TrackConfig) error {
+	if config.Track = frame.Track; !frame.Track.IsVideo() {
+		return fmt.Errorf("track %s must be v0 to v%d", frame.Track, media.MaxRenditions-1)
+	} else if err := validateConfig(config); err != nil {
+		return err
+	}
+	return p.queueFrame(frame, &config)
+}
+
+// queueFrame takes the configuration of RecordFrame, or nil.
+func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig) error {
 	if err := validateFrame(frame); err != nil {
 		return err
 	}
@@ -236,7 +247,7 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	config := p.intake.configs[frame.Track]
+	config := cmp.Or(recordedConfig, p.intake.configs[frame.Track])
 	switch {
 	case p.ctx.Err() != nil:
 		return p.Err()
@@ -248,7 +259,7 @@ func (p *Publisher) WriteFrame(frame HostFrame) error {
 	if p.intake.numbers[frame.Track].writtenCount++; frame.Track == TrackAudio {
 		times.Duration = p.intake.audioDuration
 	}
-	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config}})
+	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config, isRecordOnly: recordedConfig != nil}})
 	p.backlog.heldBytes += len(frame.Data)
 	if p.releaseFrames(time.Since(p.startTime)); p.backlog.heldBytes > p.backlog.maxBytes/maxHeldFraction {
 		p.releaseAllFrames()
@@ -293,6 +304,16 @@ func (p *Publisher) flushFrames() {
 	if p.batcher.isScheduled = false; p.active != nil {
 		p.active.wake(publish.LaneControl)
 	}
+}
+
+func validateConfig(config TrackConfig) error {
+	if config.Track != media.TrackAudio && (!config.Track.IsVideo() || int(config.Track) >= media.TrackCount) {
+		return fmt.Errorf("track %s must be audio or v0 to v%d", config.Track, media.MaxRenditions-1)
+	}
+	if size := len(config.Data); size == 0 || size > publish.MaxConfigSize {
+		return fmt.Errorf("configuration size %d of track %s must be 1 to %d", size, config.Track, publish.MaxConfigSize)
+	}
+	return nil
 }
 
 func validateFrame(frame HostFrame) error {

@@ -19,6 +19,8 @@ type queuedFrame struct {
 	// captureOffset and discontinuity are those of publish.Frame.
 	captureOffset time.Duration
 	discontinuity uint32
+	// isRecordOnly marks a frame of RecordFrame, which is never sent live.
+	isRecordOnly bool
 	// isDiscarded is the outcome of an acknowledged frame.
 	isDiscarded bool
 	// order counts frames across all tracks.
@@ -73,8 +75,10 @@ func (b *backlog) isEmpty() bool { return b.bytes+b.heldBytes == 0 }
 
 func (b *backlog) add(frame queuedFrame) {
 	queue := &b.tracks[frame.Track]
-	frame.config, frame.order = queue.config, b.frameCount
-	frame.Data = queue.inBandSets.completeFrame(frame.HostFrame, queue.config)
+	if frame.order = b.frameCount; !frame.isRecordOnly {
+		frame.config = queue.config
+	}
+	frame.Data = queue.inBandSets.completeFrame(frame.HostFrame, frame.config)
 	if frame.Keyframe {
 		queue.lastKeyframe = queue.end()
 	}

@@ -107,6 +107,9 @@ func (s *sender) appendControlLane(buffer []byte, frames *backlog, finish *publi
 		for track := range s.tracks {
 			cursors, queue := &s.tracks[track], &frames.tracks[track]
 			frame, number := queue.findUnacknowledged(cursors.nextHeader)
+			for ; frame != nil && frame.isRecordOnly; frame, number = queue.findUnacknowledged(number + 1) {
+				cursors.firstLive = number + 1
+			}
 			config := queue.config
 			if cursors.nextHeader = number; frame != nil {
 				if config = frame.config; oldest == nil || frame.order < oldest.order {

@@ -28,8 +28,10 @@ func (p *Publisher) releaseFrames(dueTime time.Duration) {
 	intake, needsFlush := &p.intake, false
 	for frame, found := intake.estimator.TakeFrame(dueTime); found; frame, found = intake.estimator.TakeFrame(dueTime) {
 		p.backlog.heldBytes -= len(frame.Payload.Data)
-		p.applyConfig(frame.Track, frame.Payload.config)
-		if queued, isSurplus := p.stampFrame(frame); isSurplus {
+		if !frame.Payload.isRecordOnly {
+			p.applyConfig(frame.Track, frame.Payload.config)
+		}
+		if queued, isSurplus := p.stampFrame(frame); isSurplus || queued.isRecordOnly && p.active != nil && p.active.sender.isInOrder {
 			p.queueReports(intake.numbers[frame.Track].skipFrame(frame.Track, p.backlog.tracks[frame.Track].end()))
 		} else {
 			p.backlog.add(queued)

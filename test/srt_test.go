@@ -131,3 +131,19 @@ func TestRenditionThatStartsLateIsOrderedBySize(t *testing.T) {
 	require.NoError(t, running.CallAPI(t.Context(), http.MethodGet, "/v1/channels/ch0/show", nil, &show))
 	require.Equal(t, []struct{ Width int }{{0}, {384}, {192}}, show.Tracks)
 }
+
+func TestRenditionThatStartsBetweenKeyframesIsRecordedWhole(t *testing.T) {
+	running := startIngestCluster(t)
+	channel, small, large := createChannel(t, running, "ch0", "east"), encodeClip(t, "30", "-t", "5"), encodeClip(t, "30", "-t", "3.5", "-s", "384x216")
+	runFFmpeg(t, "-re", "-i", small, "-itsoffset", "1.5", "-i", large, "-map", "0", "-map", "1:v", "-c", "copy", "-f", "mpegts", channel.SRTURLs[0])
+	newAPIClient(t, running).waitForShowState("ch0", "ended")
+	var recorded []string
+	for _, rendition := range []string{"v0", "v1", "v4"} {
+		checksums, _ := decodeFrames(t, downloadRecording(t, running, "ch0", "?rendition="+rendition), "-autoscale", "0")
+		recorded = append(recorded, checksums...)
+	}
+	for _, clip := range []string{small, large} {
+		expected, _ := decodeFrames(t, clip)
+		assert.Empty(t, slices.DeleteFunc(expected, func(checksum string) bool { return slices.Contains(recorded, checksum) }), "pictures that no recording has")
+	}
+}

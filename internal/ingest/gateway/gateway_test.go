@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -39,6 +40,10 @@ func (w *recordingWriter) Configure(config client.TrackConfig) error {
 	description, err := fmp4.Describe(config)
 	w.widths[config.Track] = description.Width
 	return err
+}
+
+func (*recordingWriter) RecordFrame(client.HostFrame, client.TrackConfig) error {
+	return errors.ErrUnsupported
 }
 
 func (w *recordingWriter) WriteFrame(frame client.HostFrame) error {

@@ -23,6 +23,7 @@ const (
 type frameWriter interface {
 	Configure(client.TrackConfig) error
 	WriteFrame(client.HostFrame) error
+	RecordFrame(client.HostFrame, client.TrackConfig) error
 }
 
 // timedOutput passes a stream's frames through a timing.Estimator and a renditionRouter to its writer.
@@ -45,6 +46,8 @@ type timedOutput struct {
 type configuredFrame struct {
 	client.HostFrame
 	config *client.TrackConfig
+	// isSpare is true for a frame that is only recorded.
+	isSpare bool
 }
 
 // observeUplink takes each packet before its frames.
@@ -76,10 +79,11 @@ func (o *timedOutput) writeConfig(track media.Track, config *client.TrackConfig)
 // writeRoutedFrames writes the frames that the router has released.
 func (o *timedOutput) writeRoutedFrames() (err error) {
 	for _, frame := range o.router.released {
-		if err == nil {
-			err = o.writeConfig(frame.Track, frame.config)
-		}
-		if err == nil {
+		if err != nil {
+			break
+		} else if frame.isSpare {
+			err = o.writer.RecordFrame(frame.HostFrame, *frame.config)
+		} else if err = o.writeConfig(frame.Track, frame.config); err == nil {
 			err = o.writer.WriteFrame(frame.HostFrame)
 		}
 	}
@@ -91,7 +95,7 @@ func (o *timedOutput) writeRoutedFrames() (err error) {
 // addFrame takes a frame of a configured track. Its track and decode time are those of times.
 func (o *timedOutput) addFrame(times timing.Times, arrivedAt time.Time, frame client.HostFrame) {
 	times.ArrivedAt, o.heldBytes = arrivedAt.Sub(o.startedAt), o.heldBytes+len(frame.Data)
-	o.estimator.AddFrame(timing.Frame[configuredFrame]{Times: times, Payload: configuredFrame{frame, o.configs[times.Track]}})
+	o.estimator.AddFrame(timing.Frame[configuredFrame]{Times: times, Payload: configuredFrame{HostFrame: frame, config: o.configs[times.Track]}})
 }
 
 // flush writes all frames.
@@ -121,7 +125,7 @@ func (o *timedOutput) writeFrames(now time.Time) (err error) {
 		if o.lead, o.heldBytes = max(o.lead, frame.DecodeTime-o.firstDecodeTime), o.heldBytes-len(frame.Data); timed.IsRepaired {
 			o.onDefect(DefectTimestamp, nil)
 		}
-		o.router.addFrame(configuredFrame{frame, timed.Payload.config})
+		o.router.addFrame(configuredFrame{HostFrame: frame, config: timed.Payload.config})
 		err = o.writeRoutedFrames()
 	}
 	return err

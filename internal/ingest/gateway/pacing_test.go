@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -65,6 +66,10 @@ func (c uplinkCase) generatePackets() (packets []rtmp.Packet, bytesPerSecond flo
 type offsetWriter struct{ offset time.Duration }
 
 func (*offsetWriter) Configure(client.TrackConfig) error { return nil }
+
+func (*offsetWriter) RecordFrame(client.HostFrame, client.TrackConfig) error {
+	return errors.ErrUnsupported
+}
 
 func (w *offsetWriter) WriteFrame(frame client.HostFrame) error {
 	w.offset = frame.CaptureTime.Sub(testStart) - frame.DecodeTime

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"maps"
 	"os/exec"
@@ -154,6 +155,10 @@ type pipeline struct {
 }
 
 func (p *pipeline) Configure(config client.TrackConfig) error { return p.cutter.Configure(config) }
+
+func (*pipeline) RecordFrame(client.HostFrame, client.TrackConfig) error {
+	return errors.ErrUnsupported
+}
 
 func (p *pipeline) WriteFrame(frame client.HostFrame) error {
 	header := publish.Frame{

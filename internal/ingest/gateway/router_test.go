@@ -40,7 +40,13 @@ func (w *pictureWriter) WriteFrame(frame client.HostFrame) error {
 	return nil
 }
 
-// publishRenditions returns the pictures of each video track. Each rendition has a keyframe every 25 pictures.
+func (w *pictureWriter) RecordFrame(frame client.HostFrame, config client.TrackConfig) error {
+	// The slate's element is free for the pictures that are only recorded.
+	config.Track, frame.Track = media.TrackSlate, media.TrackSlate
+	return cmp.Or(w.Configure(config), w.WriteFrame(frame))
+}
+
+// publishRenditions returns the pictures of each rendition's track, and then those that are only recorded. Each rendition has a keyframe every 25 pictures.
 func publishRenditions(t require.TestingT, renditions []testRendition) [][]writtenPicture {
 	type timedPacket struct {
 		packet    rtmp.Packet
@@ -69,7 +75,7 @@ func publishRenditions(t require.TestingT, renditions []testRendition) [][]writt
 		require.NoError(t, converter.writeRTMPPacket(timed.packet, testStart.Add(timed.arrivesAt)))
 	}
 	require.NoError(t, converter.flush())
-	return writer.pictures[media.TrackVideo0:][:len(renditions)]
+	return append(slices.Clone(writer.pictures[media.TrackVideo0:][:len(renditions)]), writer.pictures[media.TrackSlate])
 }
 
 // requireContinuity checks that a track has one picture for each index, and changes its source only at keyframes.
@@ -82,9 +88,9 @@ func requireContinuity(t require.TestingT, pictures []writtenPicture) {
 	}
 }
 
-func TestLateRenditionsTakeTheirRanksWithinOneKeyframeInterval(t *testing.T) {
+func TestLateRenditionsTakeTheirRanksAndLoseNoPicture(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
-		const endIndex, lastStart = 250, 150
+		const endIndex, lastStart = 400, 150
 		hasAlignedKeyframes := rapid.Bool().Draw(t, "aligned keyframes")
 		widths := rapid.Permutation([]int{1280, 960, 640, 480, 320}).Draw(t, "widths")[:rapid.IntRange(2, media.MaxRenditions).Draw(t, "count")]
 		renditions := []testRendition{{width: widths[0], endIndex: endIndex}}
@@ -97,14 +103,25 @@ func TestLateRenditionsTakeTheirRanksWithinOneKeyframeInterval(t *testing.T) {
 		}
 		tracks := publishRenditions(t, renditions)
 		slices.SortFunc(widths, func(a, b int) int { return b - a })
+		// Unless keyframes coincide, the tracks change one after another.
+		orderedIndex := lastStart + 25 + 10
+		if !hasAlignedKeyframes {
+			orderedIndex += 25 * len(renditions)
+		}
 		written := map[[2]int]bool{}
 		for rank, pictures := range tracks {
-			requireContinuity(t, pictures)
-			require.Equal(t, endIndex-1, pictures[len(pictures)-1].index)
-			for _, picture := range pictures {
-				if written[[2]int{picture.width, picture.index}] = true; picture.index >= lastStart+25+10 && picture.width != widths[rank] {
-					t.Fatalf("track v%d has %+v, expected the width %d", rank, picture, widths[rank])
+			for position, picture := range pictures {
+				isDecodable := picture.isKeyframe || position > 0 && pictures[position-1].width == picture.width && pictures[position-1].index+1 == picture.index
+				if !isDecodable {
+					t.Fatalf("picture %+v of track %d cannot be decoded", picture, rank)
 				}
+				if written[[2]int{picture.width, picture.index}] = true; picture.index >= orderedIndex && (rank == len(widths) || picture.width != widths[rank]) {
+					t.Fatalf("track %d has %+v, expected the widths %v", rank, picture, widths)
+				}
+			}
+			if rank < len(widths) {
+				requireContinuity(t, pictures)
+				require.Equal(t, endIndex-1, pictures[len(pictures)-1].index)
 			}
 		}
 		for _, source := range renditions {
@@ -114,7 +131,11 @@ func TestLateRenditionsTakeTheirRanksWithinOneKeyframeInterval(t *testing.T) {
 					lostCount++
 				}
 			}
-			require.LessOrEqual(t, lostCount, 25*(len(renditions)-1), "pictures of the width %d that no track has", source.width)
+			maxLostCount := 0
+			if len(renditions) == media.MaxRenditions {
+				maxLostCount = 25 * (len(renditions) - 1) // No track is spare.
+			}
+			require.LessOrEqual(t, lostCount, maxLostCount, "pictures of the width %d that no track has", source.width)
 		}
 	})
 }
@@ -127,6 +148,7 @@ func TestHandoverAtAlignedKeyframesLosesNoPicture(t *testing.T) {
 			written[picture] = true
 		}
 		require.Len(t, written, 150+100, "lags %v", lags)
+		require.Empty(t, tracks[2], "spareTrack with lags %v", lags)
 		require.Equal(t, []int{1280, 320}, []int{tracks[0][100].width, tracks[1][50].width})
 	}
 }
