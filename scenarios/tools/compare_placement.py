@@ -30,6 +30,8 @@ def run_strategy(strategy: str, scenario: str, *flags: str) -> None:
         report = json.loads(path.read_text(encoding="utf-8"))
     print(f"# {strategy}: valid {report['valid']}, violations {report['violations_by_rule']}, placement {report['placement']}")
     for name, cohort in report["cohorts"].items():
+        if not name.startswith("cpu-"):
+            continue
         delays = [cohort["delay_ms"][quantile] for quantile in ("p50", "p95", "p99")]
         figures = [round(cohort["viewer_seconds"]), round(cohort["late_seconds"]), *delays, cohort["refusals"]]
         print(strategy, report["seed"], name.removeprefix("cpu-"), *figures, sep=",")

@@ -1,6 +1,10 @@
 package placement
 
-import "github.com/sobel-market/livedge/internal/control/plan"
+import (
+	"math"
+
+	"github.com/sobel-market/livedge/internal/control/plan"
+)
 
 // Form is an assignment without its rendition cap: where a feed's stages run, and in what units its frames travel.
 type Form struct {
@@ -38,7 +42,7 @@ func (f Form) getChunkRate() float64 {
 	if !f.isStreamed() {
 		return 0
 	}
-	return min(1000/f.getFillTime()+1000/partDuration, 1000/frameDuration)
+	return min(math.Ceil(partDuration/f.getFillTime())*1000/partDuration, 1000/frameDuration)
 }
 
 // countFurtherWrites returns how many more writes a second a viewer takes than with whole parts, if interval milliseconds lie between two.

@@ -8,6 +8,13 @@ import (
 	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
+const (
+	// groupTolerance covers the jitter of frame times.
+	groupTolerance = 8 * time.Millisecond
+	// maxAudioGroupExcess is how much longer than chunkLength audio waits for video that does not come.
+	maxAudioGroupExcess = 50 * time.Millisecond
+)
+
 // chunkFeed is what a subscriber has been sent in chunks.
 type chunkFeed struct {
 	// bit is the subscriber's in heldChunk.recipients. It is 0 until the first
@@ -15,8 +22,6 @@ type chunkFeed struct {
 	bit uint64
 	// interrupted are the tracks of which the link has refused a chunk since their last part.
 	interrupted media.TrackSet
-	// periods has the number of the period of chunkLength in which each track was last sent.
-	periods [media.TrackCount]int64
 }
 
 // hasCapacityForChunks reports whether the link has ample capacity, or is still announcing the end of its chunks.
@@ -39,29 +44,44 @@ func (sub *subscriber) isStreaming(track media.Track) bool {
 	return feed.bit != 0
 }
 
-// forwardChunks sends the chunks of the open parts of track, at most once in each period of chunkLength.
+// forwardChunks sends the chunks of the open parts of track, once they span chunkLength. The end of a part
+// sends the rest, so groups stay aligned with parts. Audio goes with the video, so that an edge writes both at once.
 func (sub *subscriber) forwardChunks(track media.Track) {
-	s, feed := sub.stream, &sub.chunks
 	if !sub.isStreaming(track) {
 		return
 	}
-	var period int64
-	if sub.chunkLength > 0 {
-		// All tracks share the periods, so that audio and video still travel together.
-		if period = s.now.UnixNano() / int64(sub.chunkLength); period == feed.periods[track] {
-			return
+	s, feed := sub.stream, &sub.chunks
+	length := sub.chunkLength
+	if length > 0 && track == media.TrackAudio && sub.streamed.Without(track) != 0 {
+		length += maxAudioGroupExcess
+	}
+	unsent := sub.listForwardable(make([]*heldChunk, 0, 16), track)
+	if !isCompleteGroup(unsent, length) {
+		return
+	}
+	index := max(s.window.newestSaved, 1)
+	if length > 0 && track.IsVideo() && sub.isStreaming(media.TrackAudio) {
+		if audio := sub.listForwardable(nil, media.TrackAudio); len(audio) > 0 && !sub.sendChunks(audio, index) {
+			feed.interrupted = feed.interrupted.With(media.TrackAudio)
 		}
 	}
-	unsent := sub.appendUnsent(make([]*heldChunk, 0, 16), s.chunks[track].listOpen(s.epoch))
+	if !sub.sendChunks(unsent, index) {
+		feed.interrupted = feed.interrupted.With(track)
+	}
+}
+
+// listForwardable appends the chunks of the open parts of track that the subscriber lacks and may be sent.
+func (sub *subscriber) listForwardable(unsent []*heldChunk, track media.Track) []*heldChunk {
+	unsent = sub.appendUnsent(unsent, sub.stream.chunks[track].listOpen(sub.stream.epoch))
 	if !sub.sendsChunksEarly() {
 		unsent = slices.DeleteFunc(unsent, func(held *heldChunk) bool { return !held.isReleased() })
 	}
-	if len(unsent) == 0 {
-		return
-	}
-	if feed.periods[track] = period; !sub.sendChunks(unsent, max(s.window.newestSaved, 1)) {
-		feed.interrupted = feed.interrupted.With(track)
-	}
+	return unsent
+}
+
+// isCompleteGroup reports whether chunks, which are consecutive, span length.
+func isCompleteGroup(chunks []*heldChunk, length time.Duration) bool {
+	return len(chunks) > 0 && (length == 0 || chunks[len(chunks)-1].End()-chunks[0].Start() >= length-groupTolerance)
 }
 
 func (sub *subscriber) appendUnsent(unsent, chunks []*heldChunk) []*heldChunk {

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -34,7 +35,14 @@ func (d *delivery) deliverChunks(track media.Track) {
 		return
 	}
 	s, cursor := d.stream, &d.cursors[track]
-	for _, held := range s.chunks[track].listFrom(s.epoch, cursor.session, cursor.frame) {
+	pending := s.chunks[track].listFrom(s.epoch, cursor.session, cursor.frame)
+	// The end of a part brings chunks before their notices, which would release them one by one.
+	if length := s.placement.getGroupLength(); length > 0 && track.IsVideo() {
+		if count := slices.IndexFunc(pending, func(held *heldChunk) bool { return !held.isReleased() }); count >= 0 && !isCompleteGroup(pending[:count], length) {
+			return
+		}
+	}
+	for _, held := range pending {
 		if held.Session != cursor.session || held.FirstFrame > cursor.frame || !d.mayRelease(held) {
 			return
 		}

@@ -89,6 +89,7 @@ func (d *delivery) deliverRows() {
 			unavailable = r.shed&^s.route.primary.resuming | withdrawn
 		}
 		d.subscription.available.Store(uint32(getAvailable(renditions, unavailable, s.need.demanded)))
+		d.subscription.groupLength.Store(int64(s.placement.getGroupLength()))
 		d.announceEnding(r.entry)
 		sink.PutEntry(r.entry, audio)
 		for track := range d.demand.Playlists.All() {

@@ -132,6 +132,14 @@ func (p *placement) updateChunkLength() {
 	}
 }
 
+// getGroupLength returns the length of the groups in which chunks arrive, or 0 if they come one by one or not at all.
+func (p *placement) getGroupLength() time.Duration {
+	if p.chunkLength >= plan.WholeParts*time.Millisecond {
+		return 0
+	}
+	return p.chunkLength
+}
+
 // isEnding reports whether the plan is about to replace the stream's chunks by whole parts.
 func (p *placement) isEnding() bool { return !p.endingSince.IsZero() }
 

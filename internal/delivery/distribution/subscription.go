@@ -56,6 +56,7 @@ type Subscription struct {
 	// serial orders the subscriptions of a hub. The newest one of a channel is served.
 	serial               int64
 	available, reachable atomic.Uint32
+	groupLength          atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// demand has the magnitude of the ViewerCount.
@@ -110,6 +111,9 @@ func (s *Subscription) Available() media.TrackSet { return media.TrackSet(s.avai
 // those that are Available, it has any that a new rendition cap excludes, for
 // as long as their viewers need to leave them. It changes with Available.
 func (s *Subscription) Reachable() media.TrackSet { return media.TrackSet(s.reachable.Load()) }
+
+// GroupLength returns the time between two groups of chunks, or 0 if the plan does not collect them. It changes with Available.
+func (s *Subscription) GroupLength() time.Duration { return time.Duration(s.groupLength.Load()) }
 
 // Close ends the subscription. Calls of the Sink end shortly afterwards.
 func (s *Subscription) Close() {

@@ -9,7 +9,8 @@ import (
 
 // A write is most of a streaming viewer's cost. Its response is therefore woken once
 // for each chunk of its leading track, which is its video track if it has one.
-// Audio, entries and status messages wait for that chunk, but no longer than coalescingTimeout.
+// Audio, entries and status messages wait for that chunk, but no longer than coalescingTimeout
+// beyond the time for which the plan collects chunks.
 
 // chunkWaker schedules the broadcasts to the responses that accept chunks. channel.mutex guards its fields but signal.
 type chunkWaker struct {
@@ -36,7 +37,7 @@ func (c *channel) wakeForChunk(track media.Track, now time.Time) {
 func (c *channel) scheduleWakeups(topics httpserver.TopicSet, now time.Time) {
 	for topic := range media.TrackSet(topics & c.waker.signal.GetAwaitedTopics()).All() {
 		if c.chunks[topic].isFlowing(now) || c.chunks[media.TrackAudio].isFlowing(now) {
-			c.setWakeupTime(topic, now.Add(c.service.coalescingTimeout))
+			c.setWakeupTime(topic, now.Add(c.service.coalescingTimeout+c.subscription.GroupLength()))
 		} else {
 			c.waker.dueTime[topic] = now
 		}

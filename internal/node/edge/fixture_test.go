@@ -57,6 +57,7 @@ func (s *fakeSource) FindSiteOwner(string) string              { return "edge-b"
 func (s *fakeSource) Available() media.TrackSet {
 	return s.Reachable() &^ media.TrackSet(s.withdrawnTracks.Load())
 }
+func (*fakeSource) GroupLength() time.Duration     { return 0 }
 func (s *fakeSource) Reachable() media.TrackSet    { return ^media.TrackSet(s.shedTracks.Load()) }
 func (s *fakeSource) SetDemand(demand feed.Demand) { s.withLock(func() { s.demand = demand }) }
 func (s *fakeSource) Close()                       { s.withLock(func() { s.isClosed = true }) }

@@ -56,6 +56,7 @@ type subscription interface {
 	Backfill(track media.Track, fromIndex uint64)
 	Available() media.TrackSet
 	Reachable() media.TrackSet
+	GroupLength() time.Duration
 	Close()
 }
 
