@@ -38,15 +38,21 @@ type Gateway struct {
 }
 
 // ServeSource relays one encoder until it leaves, is refused, or ctx ends. It then
-// closes connection, and waits until the frames are saved or have expired.
+// closes connection, and waits until the frames are saved or have expired. Authorize must check the stream key.
+// The encoder replaces the channel's host only with its first packet, since its request may be unusable or abandoned.
 func (g *Gateway) ServeSource(ctx context.Context, request source.Request, connection source.Connection) {
-	g.serveSource(ctx, request, connection, func() {})
+	started := &startedConnection{Connection: connection}
+	g.serveSource(ctx, request, started, started.start, func() {})
 }
 
-func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, markAuthenticated func()) {
+// serveSource calls prepare before the encoder replaces the channel's host.
+func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, prepare func(context.Context) error, markAuthenticated func()) {
 	logger := g.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress)
 	var lease *publisherLease
 	options, err := g.Authorize(ctx, request)
+	if err == nil {
+		err = prepare(ctx)
+	}
 	if err == nil {
 		if lease = g.publishers.acquireLease(ctx, streamID{request.Channel, request.StreamKey}); lease.publisher == nil {
 			err = g.startPublisher(lease, options)

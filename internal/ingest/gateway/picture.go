@@ -40,6 +40,8 @@ type picture struct {
 	// track's configuration from the picture on. completePicture sets both.
 	isJoinPoint bool
 	config      []byte
+	// followsLoss is true if the protocol has reported lost video since the previous picture.
+	followsLoss bool
 }
 
 func (p *picture) encode() []byte {
@@ -66,6 +68,7 @@ type pictureAssembler struct {
 	open                                 *picture
 	hasStarted, sendsWhole, hasSentSplit bool
 	needsJoinPoint                       bool
+	losses                               lossDetector
 	// completed is the pictures that the caller has not taken.
 	completed []*picture
 }
@@ -98,6 +101,7 @@ func (a *pictureAssembler) addPacket(packet source.Packet) error {
 	default:
 		a.sendsWhole, a.hasStarted = a.hasStarted && !a.hasSentSplit, true
 		a.flush()
+		added.followsLoss, a.losses.isReported = a.losses.isReported, false
 		if a.open = added; len(a.leading) > 0 {
 			added.units, added.packet.Data = append(a.leading, units...), nil
 			a.leading, a.leadingSize = nil, 0
@@ -191,6 +195,11 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 		p.units = slices.Insert(p.units, slices.IndexFunc(p.units, bitstream.HasSliceHeader), recoveryPointUnit)
 	}
 	sps, pps := a.sets.FindActive(p.header.PictureSetID)
+	if lostCount := a.losses.countLostPictures(p); lostCount > 1 ||
+		lostCount == 1 && sps != nil && bitstream.ReadFrameNumber(p.units[slices.IndexFunc(p.units, bitstream.HasSliceHeader)], sps.Parsed) == 1 {
+		// Later pictures conceal one lost picture, unless it was a keyframe.
+		a.needsJoinPoint = true
+	}
 	switch {
 	case sps == nil:
 		a.needsJoinPoint = true

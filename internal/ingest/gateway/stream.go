@@ -97,6 +97,9 @@ func (s *stream) dropMessage(bad source.MalformedError, now time.Time) error {
 	streak, isDeclared := &s.audio.losses, s.audio.declared.SampleRate != 0
 	if bad.IsVideo {
 		streak, isDeclared = &s.videoLosses, s.isRanked && len(s.renditions) > 0
+		for _, video := range s.renditions {
+			video.assembler.losses.isReported = true
+		}
 	}
 	// Another codec in a running track is more likely one damaged byte.
 	if !isDeclared && errors.As(bad, new(source.UnsupportedCodecError)) {

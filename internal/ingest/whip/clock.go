@@ -25,7 +25,7 @@ const (
 // (RFC 3550, 6.4.1). The reference track keeps its timestamps, and the others move gradually.
 //
 // A browser's audio timestamps stop while it has no microphone, and continue without a gap. The reference track
-// moves forward by that pause: at once if video has advanced in it, and otherwise at its next sender report.
+// moves forward by that pause: if video has advanced in it, once a pauseDetector has measured it, and otherwise at its next sender report.
 type sessionClock struct {
 	mutex     sync.Mutex // guards all fields, and those of every trackClock
 	startedAt time.Time
@@ -42,9 +42,8 @@ type trackClock struct {
 	session *sessionClock
 	rate    uint32
 	isAudio bool
-	// arrivedAt and lead are the arrival of the track's latest frame, and the session's lead after it.
-	arrivedAt time.Time
-	lead      time.Duration
+	// delay is from the decode time of the track's latest frame to its arrival, and leadDistance from it to the session's lead.
+	delay, leadDistance time.Duration
 	// ticks is the latest RTP timestamp without its wraps, if hasTicks is true.
 	ticks    int64
 	hasTicks bool
@@ -107,17 +106,34 @@ func (c *trackClock) convert(timestamp uint32, arrivedAt time.Time) time.Duratio
 	rtpTime := c.unwrap(timestamp)
 	progress := rtpTime - c.latestTime
 	switch {
+	case !c.hasStarted && c != session.reference && c.hasReport && session.hasWallOffset:
+		c.offset, c.hasStarted = c.wallOffset-session.wallOffset, true
 	case !c.hasStarted:
 		c.offset, c.hasStarted = initialTime+arrivedAt.Sub(session.startedAt)-rtpTime, true
-	case c.isAudio:
-		if pause := arrivedAt.Sub(c.arrivedAt) - progress; pause > minAudioPause && session.lead-c.lead-progress > pause/2 {
-			c.offset += pause
-		}
 	case c != session.reference && c.hasReport && session.hasWallOffset:
 		limit := max(progress, 0) / slewDivisor
 		c.offset += min(max(c.wallOffset-session.wallOffset-c.offset, -limit), limit)
 	}
 	session.lead = max(session.lead, rtpTime+c.offset)
-	c.latestTime, c.arrivedAt, c.lead = rtpTime, arrivedAt, session.lead
-	return rtpTime + c.offset
+	decodeTime := rtpTime + c.offset
+	c.latestTime, c.delay, c.leadDistance = rtpTime, arrivedAt.Sub(session.startedAt)-decodeTime, session.lead-decodeTime
+	return decodeTime
+}
+
+// measurePause returns how much later than its track's latest frame packet has arrived, or 0 unless the other tracks have advanced meanwhile.
+func (c *trackClock) measurePause(packet arrival) time.Duration {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	decodeTime := c.unwrap(packet.Timestamp) + c.offset
+	pause := packet.arrivedAt.Sub(c.session.startedAt) - decodeTime - c.delay
+	if !c.hasStarted || c.session.lead-decodeTime-c.leadDistance <= pause/2 {
+		return 0
+	}
+	return pause
+}
+
+func (c *trackClock) skipPause(pause time.Duration) {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	c.offset += pause
 }

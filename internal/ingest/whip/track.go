@@ -39,12 +39,13 @@ func (s *session) receiveTrack(track *webrtc.TrackRemote, receiver *webrtc.RTPRe
 }
 
 func (s *session) receiveAudio(track *webrtc.TrackRemote, clock *trackClock) {
-	readOrderedPackets(track, audioReorderTimeout, func(packet arrival) {
-		ticks := media.DurationToTicks(clock.convert(packet.Timestamp, packet.arrivedAt), opus.SampleRate)
-		if err := s.converter.WritePacket(ticks, packet.Payload); err != nil {
+	detector := pauseDetector{clock: clock, write: func(decodeTime time.Duration, payload []byte) {
+		if err := s.converter.WritePacket(media.DurationToTicks(decodeTime, opus.SampleRate), payload); err != nil {
 			s.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg has exited: %w", err))
 		}
-	}, func(time.Time) {})
+	}}
+	defer detector.flush()
+	readOrderedPackets(track, audioReorderTimeout, detector.addPacket, func(time.Time) {})
 }
 
 func (s *session) receiveVideo(track *webrtc.TrackRemote, clock *trackClock) {

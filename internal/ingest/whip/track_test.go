@@ -124,6 +124,14 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 	for _, pause := range []time.Duration{140 * time.Millisecond, 800 * time.Millisecond, 5 * time.Second} {
 		var clock sessionClock
 		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+		var captureTimes []time.Duration
+		detector := pauseDetector{clock: audio, write: func(audioTime time.Duration, _ []byte) {
+			// Only a sender report shows a pause that is shorter than minAudioPause.
+			if elapsed := captureTimes[0]; pause > minAudioPause || elapsed >= 11*time.Second {
+				require.InDelta(t, initialTime+elapsed, audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
+			}
+			captureTimes = captureTimes[1:]
+		}}
 		for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += 20 * time.Millisecond {
 			audioElapsed := elapsed
 			if elapsed >= pauseStart+pause {
@@ -140,10 +148,55 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 			if elapsed >= pauseStart && elapsed < pauseStart+pause {
 				continue
 			}
-			// Only a sender report shows a pause that is shorter than minAudioPause.
-			if audioTime := audio.convert(audioTimestamp, testStart.Add(elapsed)); pause > minAudioPause || elapsed >= 11*time.Second {
-				require.InDelta(t, videoTime, audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
+			captureTimes = append(captureTimes, elapsed)
+			detector.addPacket(newAudioArrival(audioTimestamp, elapsed))
+			require.Less(t, len(captureTimes), steadyPacketCount, "held packets")
+		}
+		require.Empty(t, captureTimes)
+	}
+}
+
+func newAudioArrival(timestamp uint32, elapsed time.Duration) arrival {
+	return arrival{Packet: &rtp.Packet{Header: rtp.Header{Timestamp: timestamp}}, arrivedAt: testStart.Add(elapsed)}
+}
+
+// After a pause of the node, or of only the audio's goroutine, the video's backlog can be read first.
+func TestAudioThatHasWaitedInABufferKeepsItsTimes(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		const packetDuration = 20 * time.Millisecond
+		var clock sessionClock
+		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+		var writtenUntil, readUntil, elapsed time.Duration
+		detector := pauseDetector{clock: audio, write: func(audioTime time.Duration, _ []byte) {
+			require.Equal(t, initialTime+writtenUntil, audioTime)
+			writtenUntil += packetDuration
+		}}
+		readAudio := func(count int) {
+			for ; count > 0 && readUntil <= elapsed; count, readUntil = count-1, readUntil+packetDuration {
+				detector.addPacket(newAudioArrival(uint32(readUntil.Milliseconds()*48), elapsed))
 			}
 		}
-	}
+		for step := range 200 {
+			video.convert(uint32(elapsed.Milliseconds()*90), testStart.Add(elapsed))
+			if step%10 == 5 {
+				// A second pause interrupts the backlog.
+				readAudio(rapid.IntRange(0, 30).Draw(t, "packet count"))
+			} else {
+				readAudio(1000)
+			}
+			if elapsed += packetDuration; step%10 == 4 || step%10 == 5 {
+				elapsed += packetDuration * time.Duration(rapid.IntRange(10, 100).Draw(t, "pause"))
+			}
+		}
+		require.Equal(t, readUntil, writtenUntil)
+	})
+}
+
+func TestVideoThatStartsLateIsAlignedByItsEarlierReport(t *testing.T) {
+	var clock sessionClock
+	video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+	audioTime := audio.convert(0, testStart)
+	audio.addSenderReport(4_000_000_000<<32, 0)
+	video.addSenderReport(4_000_000_000<<32, 500)
+	require.Equal(t, audioTime, video.convert(500, testStart.Add(2*time.Second)))
 }

@@ -76,3 +76,12 @@ func ParseSliceHeader(unit []byte) (SliceHeader, error) {
 	header := reader.readSliceHeader()
 	return header, reader.err
 }
+
+// ReadFrameNumber returns frame_num of a slice whose SPS is sps, or 0 if it is cut off. An IDR picture has 0, and the next picture 1.
+func ReadFrameNumber(unit []byte, sps *h264.SPS) uint64 {
+	reader := newHeaderReader(unit)
+	if reader.readSliceHeader(); sps.SeparateColourPlaneFlag {
+		reader.readBits(2) // colour_plane_id
+	}
+	return reader.readBits(sps.Log2MaxFrameNumMinus4 + 4)
+}

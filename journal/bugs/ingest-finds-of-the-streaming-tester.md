@@ -1,0 +1,12 @@
+# Six finds in ingest
+
+**Found by** an independent tester, a model, on real processes. Each fix has a test that failed first, except the WHIP clock's, whose old interface is gone.
+
+| Find | Cause | Fix |
+|---|---|---|
+| With `release: immediate`, the loss of the host alone removed 1 to 5 shown pictures from the recording, in 10 of 12 cases | An entry named a part whose last data never came, and no chunk log had its streamed pictures | The cutter copies a streamed picture into a backlog record if its part is incomplete after 2 s. Abandoning the part was rejected, because a host that returns can still complete it |
+| After a change of origin, the seller's status omitted events over 30 s old | The origin knew only its tail | It reads the event history, and only when the sequence numbers show that the caller may lack one, so a failover causes no scan for each channel |
+| A pause of the node of 1 s put a WHIP show out of sync for 10 s | Video was read first after the pause, which looked like a detached microphone | Late audio is held until its delay is steady or falls. A real pause now costs 220 ms more of live audio |
+| A refused or abandoned WHIP request disconnected the live host | The session started before the offer was read | SRT and WHIP replace a host with their first media. RTMP still does at its request |
+| One lost SRT handshake response failed the connection | gosrt 0.14.0 ignores a repeated conclusion | gosrt 0.19.0 |
+| After SRT lost a keyframe, the pictures that depend on it were recorded as valid | A report of loss did not wait for a keyframe | It does after several lost pictures, or if the next `frame_num` is 1. Waiting after every loss, as for WHIP, was rejected, because SRT cannot request a keyframe |
