@@ -11,6 +11,7 @@ import (
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/ingest/source"
@@ -73,22 +74,22 @@ func (s *Server) Serve(ctx context.Context, handler func(context.Context, source
 			accepted := &connection{Queue: source.NewQueue(), handshake: handshake, endHandshake: sync.OnceFunc(func() { <-s.unauthenticated })}
 			handlers.Go(func() { handler(ctx, request, accepted) })
 		default:
-			handshake.Reject(gosrt.REJX_OVERLOAD)
+			handshake.Reject(packet.REJX_OVERLOAD)
 		}
 	}
 }
 
 // parseHandshake returns a rejection of 0 for a request that may be authorized.
-func parseHandshake(handshake gosrt.ConnRequest) (source.Request, gosrt.RejectionReason) {
+func parseHandshake(handshake gosrt.ConnRequest) (source.Request, packet.RejectionReason) {
 	request := source.Request{Protocol: "srt", IsByteStream: true, RemoteAddress: handshake.RemoteAddr().String()}
 	fields := parseStreamID(handshake.StreamId())
 	switch request.Channel, request.StreamKey = fields["r"], fields["s"]; {
 	case handshake.IsEncrypted():
-		return request, gosrt.REJ_UNSECURE
+		return request, packet.REJ_UNSECURE
 	case fields["m"] != "" && fields["m"] != "publish":
-		return request, gosrt.REJX_BAD_MODE
+		return request, packet.REJX_BAD_MODE
 	case request.Channel == "" || request.StreamKey == "":
-		return request, gosrt.REJX_BAD_REQUEST
+		return request, packet.REJX_BAD_REQUEST
 	}
 	return request, 0
 }
@@ -142,10 +143,10 @@ func (c *connection) Close(reason error) {
 		c.conn.Close()
 		c.reader.Wait()
 	case errors.Is(reason, client.ErrUnauthorized):
-		c.handshake.Reject(gosrt.REJX_UNAUTHORIZED)
+		c.handshake.Reject(packet.REJX_UNAUTHORIZED)
 	case errors.Is(reason, client.ErrUnknownChannel):
-		c.handshake.Reject(gosrt.REJX_NOTFOUND)
+		c.handshake.Reject(packet.REJX_NOTFOUND)
 	default:
-		c.handshake.Reject(gosrt.REJX_DOWN)
+		c.handshake.Reject(packet.REJX_DOWN)
 	}
 }
