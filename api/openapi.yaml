@@ -722,15 +722,8 @@ components:
             dwell_ms: {type: integer, description: The time for which the controller will not change the cut.}
             hls_delay_ms: {type: number, nullable: true, description: An estimate for stock LL-HLS players.}
             prediction_error_ms: {type: number}
-            gain:
-              type: object
-              description: What the assignment is predicted to save against cut 4 with whole parts and no rendition cap. A negative value is a cost.
-              properties:
-                age_ms: {type: number}
-                delay_ms: {type: number}
-                edge_cpu_cores: {type: number}
-                regional_cpu_cores: {type: number}
-                backhaul_bits_per_second: {type: integer, format: int64}
+            gain: {$ref: "#/components/schemas/PlacementGain"}
+            single_frames_gain: {$ref: "#/components/schemas/PlacementGain"}
             stages:
               type: array
               items:
@@ -748,6 +741,15 @@ components:
                   includes: {type: array, items: {type: string}, description: Earlier hops that were not measured and are part of delay_ms.}
             options: {$ref: "#/components/schemas/PlacementOptions"}
             forms: {$ref: "#/components/schemas/PlacementOptions"}
+    PlacementGain:
+      type: object
+      description: A predicted saving, or a cost if it is negative. gain compares the assignment with cut 4, whole parts and no rendition cap. single_frames_gain compares single frames with the assignment.
+      properties:
+        age_ms: {type: number}
+        delay_ms: {type: number}
+        edge_cpu_cores: {type: number}
+        regional_cpu_cores: {type: number}
+        backhaul_bits_per_second: {type: integer, format: int64}
     PlacementOptions:
       type: array
       description: Predictions under the current rendition cap. options has one for each cut at the current chunk_ms, and forms one for each choice of the controller.
@@ -758,6 +760,7 @@ components:
           cut: {type: integer}
           chunk_ms: {type: integer}
           predicted_delay_ms: {type: number}
+          late_share: {type: number, description: The expected fraction of viewing time over the budget.}
           within_budget: {type: boolean}
           edge_cpu_cores: {type: number}
           memory_bytes: {type: integer, format: int64}
@@ -776,6 +779,8 @@ components:
           audio_only_viewers: {type: integer}
           delay_ms: {type: number}
           feeds_by_cut: {type: array, items: {type: integer}}
+          delayed_feeds: {type: integer}
+          needed_cpu_cores: {type: number}
           moves: {type: integer}
           overloaded: {type: array, items: {type: string}, description: The resources whose limits no placement keeps.}
           resources: {$ref: "#/components/schemas/Resources"}

@@ -258,6 +258,7 @@ func testPlacementRoutes(api *apiClient) []string {
 	output, err := exec.Command(getBinary(t), "explain", "pinned", "--state-dir", api.StateDirectory).CombinedOutput()
 	require.NoError(t, err, string(output))
 	require.Contains(t, string(output), "cut 4 (pin)")
+	require.Regexp(t, `gains \d+ ms for -?[0-9.]+ edge cores`, string(output))
 
 	start := time.Now().Add(time.Hour)
 	reservation := fmt.Sprintf(`{"start":%q,"end":%q,"viewers":5000}`, start.Format(time.RFC3339), start.Add(time.Hour).Format(time.RFC3339))

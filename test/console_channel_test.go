@@ -43,3 +43,16 @@ func TestConsoleSignsANewTokenForARecreatedChannel(t *testing.T) {
 		api.waitForCondition(fmt.Sprintf("$('#channel iframe')?.src.endsWith('token=%s')", name))
 	}
 }
+
+func TestConsoleStatesWhatAPlacementGainsAndCosts(t *testing.T) {
+	t.Parallel()
+	api := startConsoleAPI(t)
+	const common = `"cut":2,"rendition_cap":0,"reason":"cpu","viewers":{"v0":19},"late_viewers":0,"waterfall":[]`
+	api.responses.Store(consolePath+"/placement", `{"budget_ms":1500,"regions":[{"name":"east","controller":"c","sites":[
+		{"site":"nyc",`+common+`,"gain":{"delay_ms":167,"edge_cpu_cores":-0.1234}},
+		{"site":"bos",`+common+`,"chunk_ms":200,"gain":{"delay_ms":0,"edge_cpu_cores":0},"single_frames_gain":{"delay_ms":185,"edge_cpu_cores":-0.0021}}]}]}`)
+	api.openConsole()
+	for _, expected := range []string{"gains 167 ms for 0.12 edge cores", "single frames would gain 185 ms for 0.0021 edge cores"} {
+		api.waitForCondition(fmt.Sprintf("$('#placement')?.textContent.includes(%q)", expected))
+	}
+}

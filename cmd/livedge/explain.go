@@ -93,6 +93,7 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	printRow("  placement", func(feed placement.FeedStatus) any {
 		return fmt.Sprintf("%s (%s)", formatAssignment(feed.Assignment), feed.Reason)
 	})
+	printRow("  gain and cost", func(feed placement.FeedStatus) any { return formatGain(feed) })
 	for _, hop := range slices.MaxFunc(region.Sites, func(a, b placement.FeedStatus) int { return len(a.Waterfall) - len(b.Waterfall) }).Waterfall {
 		printRow("  "+hop.Name, func(feed placement.FeedStatus) any { return formatHop(feed, hop.Name) })
 	}
@@ -110,12 +111,20 @@ func printRegionPlacement(table io.Writer, region controller.RegionPlacement) {
 	for index, form := range region.Sites[0].Forms {
 		printRow("  predicted at "+formatAssignment(plan.Assignment{Cut: form.Cut, ChunkMilliseconds: form.ChunkMilliseconds}), func(feed placement.FeedStatus) any {
 			predicted := feed.Forms[index]
-			return fmt.Sprintf("%7.1f ms, %.1f millicores, %d kbit/s", predicted.Delay, 1000*predicted.EdgeCPU, predicted.Backhaul/1000)
+			return fmt.Sprintf("%7.1f ms, %.0f%% late, %.1f millicores, %d kbit/s", predicted.Delay, 100*predicted.LateShare, 1000*predicted.EdgeCPU, predicted.Backhaul/1000)
 		})
 	}
 	if len(region.JoinSites) > 0 {
 		fmt.Fprintln(table, "  Joins are steered to", strings.Join(region.JoinSites, ", "))
 	}
+}
+
+// formatGain returns what a streamed feed gains and costs against whole parts, or what single frames would for any other.
+func formatGain(feed placement.FeedStatus) string {
+	if feed.IsStreamed() {
+		return fmt.Sprintf("gains %.0f ms for %.4f edge cores", feed.Gain.Delay, -feed.Gain.EdgeCPU)
+	}
+	return fmt.Sprintf("single frames would gain %.0f ms for %.4f edge cores", feed.FramesGain.Delay, -feed.FramesGain.EdgeCPU)
 }
 
 // formatDelay applies format to a delay that is known.

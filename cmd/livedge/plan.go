@@ -45,6 +45,9 @@ limits shows what the workload needs.`,
 	flags.Float64SliceVar(&workload.LadderKbps, "ladder", nil, "video bitrates in kbit/s, highest first (default 2500,1200,500)")
 	flags.Float64Var(&workload.AudioKbps, "audio", workload.AudioKbps, "audio bitrate in kbit/s")
 	flags.Float64Var(&workload.HLSShare, "hls-share", workload.HLSShare, "fraction of viewers on LL-HLS")
+	flags.Float64Var(&workload.LowerShare, "lower-share", workload.LowerShare, "fraction of viewers on the renditions below the top one")
+	flags.BoolVar(&workload.JoinsAnyNode, "any-node", false, "viewers join any node of a site, and not the one that /edges names for their channel")
+	flags.StringVar(&workload.Strategy, "strategy", "", "fixed placement strategy in place of the solver; all-regional sizes for whole parts")
 	flags.Float64Var(&workload.Budget, "budget-ms", workload.Budget, "p99 delay budget")
 	flags.Float64Var(&workload.Uplink, "uplink-ms", workload.Uplink, "delay of a host's encoder and uplink")
 	flags.Float64Var(&workload.LastMileRoundTrip, "last-mile-ms", workload.LastMileRoundTrip, "round-trip time between a viewer and its site")
@@ -60,17 +63,17 @@ func printSizings(output io.Writer, sizings []placement.RegionSizing) error {
 		return fmt.Sprintf("%.1f of %.1f", resource.Used/unit, resource.Limit/unit)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SITE\tVIEWERS\tP99 MS\tLATE\tCAPPED\tAUDIO ONLY\tCORES\tMEMORY GIB\tBACKHAUL MBIT/S\tEGRESS GBIT/S\tCHANNELS BY CUT\tOVERLOADED")
+	fmt.Fprintln(table, "SITE\tVIEWERS\tP99 MS\tLATE\tCAPPED\tAUDIO ONLY\tBUSY CORES\tNEEDED CORES\tMEMORY GIB\tBACKHAUL MBIT/S\tEGRESS GBIT/S\tDELAYED CHANNELS\tOVERLOADED")
 	for _, region := range sizings {
 		for _, site := range region.Sites {
-			fmt.Fprintf(table, "%s\t%d\t%.0f\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%v\t%s\n", site.Name, site.Viewers, site.Delay, site.LateViewers, site.CappedViewers, site.AudioOnlyViewers,
-				formatUse(site.Resources["cpu"], 1), formatUse(site.Resources["memory"], 1<<30), formatUse(site.Resources["backhaul"], 1e6),
-				formatUse(site.Resources["egress"], 1e9), site.FeedsByCut, strings.Join(site.Overloaded, ", "))
+			fmt.Fprintf(table, "%s\t%d\t%.0f\t%d\t%d\t%d\t%s\t%.1f\t%s\t%s\t%s\t%d\t%s\n", site.Name, site.Viewers, site.Delay, site.LateViewers, site.CappedViewers, site.AudioOnlyViewers,
+				formatUse(site.Resources["cpu"], 1), site.NeededCores, formatUse(site.Resources["memory"], 1<<30), formatUse(site.Resources["backhaul"], 1e6),
+				formatUse(site.Resources["egress"], 1e9), site.DelayedFeeds, strings.Join(site.Overloaded, ", "))
 		}
 	}
-	fmt.Fprintln(table, "\nREGION\tRELAY CORES\tSOLVER GAP")
+	fmt.Fprintln(table, "\nREGION\tRELAY CORES\tREPLICA CORES\tSOLVER GAP")
 	for _, region := range sizings {
-		fmt.Fprintf(table, "%s\t%.1f\t%.2f%%\n", region.Region, region.RelayCPU, 100*region.SolverGap)
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.2f%%\n", region.Region, region.RelayCPU, region.ReplicaCPU, 100*region.SolverGap)
 	}
 	return table.Flush()
 }

@@ -47,11 +47,17 @@ export interface Overview {
   links: { from: string; to: string; round_trip_ms: number; congested: boolean }[];
 }
 
+export interface Gain {
+  delay_ms: number;
+  edge_cpu_cores: number;
+}
+
 export interface Feed extends Assignment, Playback {
   site: string;
   reason: string;
   dwell_ms?: number;
-  gain?: { delay_ms: number; edge_cpu_cores: number };
+  gain?: Gain;
+  single_frames_gain?: Gain;
   stages: { name: string; tier: string }[];
   waterfall: { name: string; delay_ms: number; includes?: string[] }[];
 }

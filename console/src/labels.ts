@@ -7,6 +7,7 @@ export const cutLabels = [
   "all stages but the manifest in the region",
   "all stages in the region",
 ];
+export const defaultCut = 2;
 export const chunkLabels: Record<number, string> = { 0: "single frames", 100: "chunks of 100 ms", 200: "whole parts" };
 export const capLabels = ["all renditions", "v1 and lower", "v2 and lower", "v3 and lower", "lowest rendition", "audio only"];
 export const audioOnlyCap = capLabels.length - 1;
@@ -19,7 +20,6 @@ const reasonLabels: Record<string, string> = {
   released: "the override was removed",
   pin: "pinned by an operator",
   budget: "to meet the delay budget",
-  congestion: "the link is congested",
   quality: "room for better video",
   delay: "lower delay",
   savings: "frees resources",

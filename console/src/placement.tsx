@@ -1,9 +1,18 @@
 import type { JSX } from "preact";
 import { useState } from "preact/hooks";
-import { callApi, type Feed, type Overview, type Pin, type Placement, type Polled } from "./api";
+import { callApi, type Feed, type Gain, type Overview, type Pin, type Placement, type Polled } from "./api";
 import { countLateAtSite, countViewers, Delay, Panel, Selector } from "./common";
 import { ActionButton, Dialog, DialogButton } from "./dialog";
-import { audioOnlyCap, capLabels, chunkLabels, cutLabels, formatAssignment, formatMilliseconds, formatReason } from "./labels";
+import {
+  audioOnlyCap,
+  capLabels,
+  chunkLabels,
+  cutLabels,
+  defaultCut,
+  formatAssignment,
+  formatMilliseconds,
+  formatReason,
+} from "./labels";
 import { ViewerCount } from "./viewer-count";
 
 function formatPin(pin: Pin): string {
@@ -29,10 +38,12 @@ export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.E
 }
 
 function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(): void }): JSX.Element {
-  const [cut, setCut] = useState(String(props.pin?.cut ?? 0));
+  const [cut, setCut] = useState(String(props.pin?.cut ?? defaultCut));
   const [cap, setCap] = useState(String(props.pin?.rendition_cap ?? 0));
   const [chunkLength, setChunkLength] = useState(String(props.pin?.chunk_ms ?? 0));
   const sites = props.pin?.sites;
+  // An earlier cut than the default never gains anything.
+  const cuts = Object.entries(cutLabels).filter(([value]) => Number(value) >= defaultCut || value === String(props.pin?.cut));
   const putPin = (): Promise<unknown> =>
     callApi(props.path, "PUT", { cut: Number(cut), chunk_ms: Number(chunkLength), rendition_cap: Number(cap), sites });
   return (
@@ -42,7 +53,7 @@ function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(
       onSubmit={putPin}
       onClose={props.onClose}
     >
-      <Selector label="Stages" name="cut" value={cut} options={Object.entries(cutLabels)} onSelect={setCut} />
+      <Selector label="Stages" name="cut" value={cut} options={cuts} onSelect={setCut} />
       <Selector
         label="Frames"
         name="chunks"
@@ -74,10 +85,14 @@ function PinControl({ channelId, pin, hasOwnPin }: { channelId: string; pin?: Pi
   );
 }
 
-/** Returns what a feed's chunks gain and cost against whole parts, or "" if they gain nothing. */
-function explainGain({ gain }: Feed): string {
-  if (!gain?.delay_ms) return "";
-  return ` · saves ${formatMilliseconds(gain.delay_ms)} for ${(-1000 * gain.edge_cpu_cores).toFixed(1)} edge millicores`;
+function formatGain({ delay_ms: delay, edge_cpu_cores: cores }: Gain): string {
+  return `${formatMilliseconds(delay)} for ${Number((-cores).toPrecision(2))} edge cores`;
+}
+
+/** Returns what a feed's chunks gain and cost against whole parts, or else what single frames would. */
+function explainGain({ gain, single_frames_gain: framesGain }: Feed): string {
+  if (gain && gain.delay_ms > 0) return ` · gains ${formatGain(gain)}`;
+  return framesGain && framesGain.delay_ms > 0 ? ` · single frames would gain ${formatGain(framesGain)}` : "";
 }
 
 function explainPlacement({ reason, dwell_ms: dwell }: Feed): string {

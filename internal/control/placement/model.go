@@ -21,21 +21,23 @@ const (
 
 // The resource model. journal/placement-cuts.md has the measurements.
 const (
-	// trackCPU is the cores that receiving or sending the parts of one track takes.
+	// trackCPU is the cores that an edge node takes for the parts of one track.
 	trackCPU = 1.5e-4
 	// chunkCPU is the further cost of one chunk a second on a link, and chunkWriteCPU that of one further write a second to one viewer.
 	chunkCPU      = 20e-6
-	chunkWriteCPU = 17e-6
+	chunkWriteCPU = 19e-6
 	// chunkOverheadBitrate covers the headers of a track's frames in chunks.
 	chunkOverheadBitrate = 18000
 	// bitCPU is the further cost of one bit/s.
 	bitCPU = 4e-10
+	// Sending a track to another node takes sentPartCPU for its parts, sentChunkCPU for one chunk a second, and sentBitCPU for one bit/s.
+	sentPartCPU, sentChunkCPU, sentBitCPU = 5e-5, 5e-6, 2.2e-10
 	// trackOverheadBitrate covers a track's headers, entries and save notices.
 	trackOverheadBitrate = 4000
 	// playlistBitrate is the traffic of one playlist rendered on the regional node.
 	playlistBitrate = 20000
-	// heldSeconds of media are in memory: a window of 7 s, and as much garbage.
-	heldSeconds = 14
+	// heldSeconds of media are in memory: the window and its garbage. Chunks add chunkHeldSeconds.
+	heldSeconds, chunkHeldSeconds = 10, 5
 )
 
 // defaultStageCosts apply until a stage has been measured.
@@ -56,13 +58,10 @@ const (
 	// hlsWithdrawalPenalty is added to the move cost for each LL-HLS viewer that loses
 	// its rendition. A stock player ignores the announcement, so it shows a slate.
 	hlsWithdrawalPenalty = 2000
-	// wrongFormPenalty makes a feed leave a form that a fixed strategy does not give it, even if it is late then.
+	// wrongFormPenalty makes a feed leave a form that it may not keep, even if it is late then.
 	wrongFormPenalty = 2 * latePenalty
 	// minViewerWeight keeps a feed without viewers from being free to shed.
 	minViewerWeight = 0.1
-	// congestedWastePenalty is charged for each bit/s that nobody watches on a
-	// congested link. It equals one viewer's video at 500 kbit/s.
-	congestedWastePenalty = audioOnlyPenalty / 500e3
 )
 
 // floorPrices make a feed take the leaner option when gains are negligible.
@@ -131,7 +130,11 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) 
 	streamedShare := min(pushViewers, form.getChunkRate(), 1)
 	streamedCount := streamedShare * (served.watchedCount + 1)
 	linkCPU := (videoCount+1)*trackCPU + bitrate*bitCPU + streamedCount*form.getChunkRate()*chunkCPU
-	use[dimensionCPU], use[dimensionRegionalCPU] = linkCPU+pushViewers*form.getWriteRate(site.WriteInterval)*chunkWriteCPU, linkCPU
+	sentCPU := (videoCount+1)*sentPartCPU + bitrate*sentBitCPU + streamedCount*form.getChunkRate()*sentChunkCPU
+	// Each further node of the site gets a copy from another one.
+	copyCount := max(feed.NodeCount, 1)
+	use[dimensionCPU] = copyCount*linkCPU + (copyCount-1)*sentCPU + pushViewers*form.getWriteRate(site.WriteInterval)*chunkWriteCPU
+	use[dimensionRegionalCPU] = sentCPU
 	tracks := feed.countStageTracks(served, cut)
 	for stage, count := range tracks {
 		if !cut.IsRegional(plan.Stage(stage)) {
@@ -143,7 +146,7 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) 
 		}
 	}
 	use[dimensionCPU] *= site.CPUFactor
-	use[dimensionMemory] = bitrate / 8 * heldSeconds
+	use[dimensionMemory] = copyCount * bitrate / 8 * (heldSeconds + streamedShare*chunkHeldSeconds)
 	bitrate += (videoCount+1)*trackOverheadBitrate + streamedCount*chunkOverheadBitrate
 	if cut.IsRegional(plan.StageManifest) {
 		bitrate += tracks[plan.StageManifest] * playlistBitrate
@@ -243,9 +246,6 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 		viewerCost += latePenalty * feed.predictLateShare(site, form, budget)
 	}
 	option.Cost = weight*viewerCost + option.Use.Dot(&floorPrices)
-	if _, bitrate := served.getReceived(assignment.Cut); site.Congested {
-		option.Cost += congestedWastePenalty * (bitrate - served.watchedBitrate)
-	}
 	if isMove {
 		option.Cost += s.MoveCost * (weight + 1)
 	}

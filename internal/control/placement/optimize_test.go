@@ -49,7 +49,7 @@ func generateSnapshot(shape instanceShape, siteCount int) *Snapshot {
 		layout.Sites = append(layout.Sites, topology.Site{Name: fmt.Sprint("site-", index), Region: "us-east", RoundTripMilliseconds: 15 + 7*float64(index), ViewerShare: 1})
 	}
 	workload := DefaultWorkload()
-	workload.ViewerCount, workload.ZipfExponent = 37500*siteCount, shape.zipf
+	workload.ViewerCount, workload.ZipfExponent, workload.LowerShare = 37500*siteCount, shape.zipf, 2.0/3
 	snapshot := BuildSnapshot(layout, "us-east", workload)
 	random := rand.New(rand.NewPCG(1, 2))
 	for siteIndex := range snapshot.Sites {

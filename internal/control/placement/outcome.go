@@ -19,6 +19,10 @@ type SiteOutcome struct {
 	AudioOnlyViewers int                `json:"audio_only_viewers"`
 	Delay            float64            `json:"delay_ms"`
 	FeedsByCut       [plan.CutCount]int `json:"feeds_by_cut"`
+	// DelayedFeeds counts the feeds in longer chunks or whole parts.
+	DelayedFeeds int `json:"delayed_feeds"`
+	// NeededCores is the CPU limit under which the site would keep this placement.
+	NeededCores float64 `json:"needed_cpu_cores"`
 	// Moves counts the feeds whose assignment would change.
 	Moves int `json:"moves"`
 	// Resources has cpu in cores, memory in bytes, viewers, and backhaul and egress in bit/s.
@@ -51,6 +55,9 @@ func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
 		if outcome.FeedsByCut[target.Cut]++; target != feed.Current {
 			outcome.Moves++
 		}
+		if target.ChunkMilliseconds > 0 {
+			outcome.DelayedFeeds++
+		}
 		if target.RenditionCap == plan.AudioOnly {
 			audioOnly += viewers
 			continue
@@ -69,6 +76,7 @@ func (d *Decision) predictOutcome(siteIndex int, site Site) SiteOutcome {
 	for dimension := range site.Resources {
 		site.Resources[dimension].Used = site.Resources[dimension].Base + use[dimension]
 	}
+	outcome.NeededCores = site.Resources[dimensionCPU].Used / (usableEdgeCPUShare - capacityBand)
 	outcome.Resources = site.listResources()
 	for name, resource := range outcome.Resources {
 		if resource.Limit > 0 && resource.Used > resource.Limit {

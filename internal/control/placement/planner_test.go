@@ -202,7 +202,9 @@ func TestSizeTopologyKeepsTheBackhaulLimit(t *testing.T) {
 	layout := topology.Default()
 	layout.Sites[0].BackhaulMbps = 2000
 	layout.Sites[1].EgressMbps = 1000
-	sizings, err := SizeTopology(layout, DefaultWorkload())
+	workload := DefaultWorkload()
+	workload.LowerShare = 2.0 / 3
+	sizings, err := SizeTopology(layout, workload)
 	require.NoError(t, err)
 	limited, unlimited := sizings[0].Sites[0], sizings[0].Sites[1]
 	require.LessOrEqual(t, limited.Resources["backhaul"].Used, 2000e6)
@@ -248,4 +250,17 @@ func TestReasonNamesNoRemovedPin(t *testing.T) {
 	delete(s.pins, "ch7")
 	s.run(1)
 	require.EqualValues(t, "released", s.planner.DescribeChannel("ch7").Sites[0].Reason)
+}
+
+func TestFeedLeavesTheCutsThatNeverWinOnceItsPinIsRemoved(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 4, cluster.Capacity{}, config.Testing{})
+	s.pins["ch0"], s.pins["ch1"] = &Pin{}, &Pin{Assignment: plan.Assignment{Cut: plan.CutAfterFilter}}
+	s.run(60)
+	require.Equal(t, plan.CutAllEdge, s.plan.Lookup("ch0", "a").Cut)
+	clear(s.pins)
+	s.run(10)
+	for id := range s.plan.Channels {
+		require.GreaterOrEqual(t, s.plan.Lookup(id, "a").Cut, plan.DefaultCut, id)
+	}
 }

@@ -34,7 +34,7 @@ func (p *Planner) collectSamples(now time.Time, members *cluster.Members) (regio
 	for _, channel := range p.sortedChannels {
 		channel.sample = plan.ChannelReport{}
 		for _, feed := range channel.feeds {
-			feed.sample, feed.reservedViewers = plan.ChannelReport{}, 0
+			feed.sample, feed.reservedViewers, feed.NodeCount = plan.ChannelReport{}, 0, 0
 		}
 	}
 	for _, node := range members.InRegion(cluster.RoleEdge, p.region) {
@@ -106,6 +106,7 @@ func (p *Planner) collectEdgeReport(now time.Time, members *cluster.Members, nod
 			feed = p.ensureFeed(id, site.Name)
 		}
 		feed.reportedAt = now
+		feed.NodeCount++
 		feed.playback.addReports(now, channelReport.Players)
 		mergeReport(&feed.sample, channelReport)
 		addStageTime(&feed.sample, channelReport, seconds)

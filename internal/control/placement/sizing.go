@@ -16,9 +16,12 @@ import (
 // The assumed cost of serving one viewer whole parts over TLS, in cores and bytes. docs/performance.md has the measurements.
 const (
 	// viewerBitCPU is the further cost of one bit/s.
-	pushViewerCPU, hlsViewerCPU, viewerBitCPU = 0.00028, 0.00078, 9e-11
+	pushViewerCPU, hlsViewerCPU, viewerBitCPU = 0.0002, 0.00078, 9e-11
 	pushViewerMemory, hlsViewerMemory         = 40e3, 64e3
 )
+
+// The assumed cores of a channel's three replicas: for its parts, for each bit/s of all its tracks, and for its chunks.
+const replicaChannelCPU, replicaBitCPU, replicaStreamingCPU = 0.005, 2.2e-9, 0.009
 
 // predictViewerCPU returns the cores that serve whole parts to viewerCount viewers, who receive egress bit/s together.
 func predictViewerCPU(viewerCount, hlsShare, egress float64) float64 {
@@ -35,6 +38,12 @@ type Workload struct {
 	LadderKbps []float64
 	AudioKbps  float64
 	HLSShare   float64
+	// LowerShare of the viewers is spread evenly over the renditions below the top one.
+	LowerShare float64
+	// JoinsAnyNode is true if viewers do not ask for the node that owns their channel, so that more nodes hold a copy of it.
+	JoinsAnyNode bool
+	// Strategy is a fixed strategy, or empty for the solver.
+	Strategy string
 	// Budget, Uplink (the encoder and the host's link) and LastMileRoundTrip are in milliseconds.
 	Budget, Uplink, LastMileRoundTrip float64
 	Seed                              uint64
@@ -71,11 +80,22 @@ func buildLadder(ladderKbps []float64) (ladder []float64) {
 	return ladder
 }
 
-// computeMeanBitrate returns the bit/s of a viewer, if each rendition has equally many.
+// getRenditionShare returns the fraction of viewers on rendition, in a ladder of renditionCount.
+func (w Workload) getRenditionShare(rendition, renditionCount int) float64 {
+	switch {
+	case renditionCount == 1:
+		return 1
+	case rendition == 0:
+		return 1 - w.LowerShare
+	}
+	return w.LowerShare / float64(renditionCount-1)
+}
+
+// computeMeanBitrate returns the bit/s of a viewer.
 func (w Workload) computeMeanBitrate() (bitrate float64) {
 	ladder := buildLadder(w.LadderKbps)
-	for _, rendition := range ladder {
-		bitrate += rendition / float64(len(ladder))
+	for rendition, renditionBitrate := range ladder {
+		bitrate += renditionBitrate * w.getRenditionShare(rendition, len(ladder))
 	}
 	return bitrate + w.AudioKbps*1000
 }
@@ -86,10 +106,34 @@ func (w Workload) validate() error {
 		return fmt.Errorf("channels %d and viewers %d must be positive", w.ChannelCount, w.ViewerCount)
 	case w.HLSShare < 0 || w.HLSShare > 1:
 		return fmt.Errorf("LL-HLS share %v must be from 0 to 1", w.HLSShare)
+	case !(w.LowerShare >= 0 && w.LowerShare <= 1):
+		return fmt.Errorf("share %v of lower renditions must be from 0 to 1", w.LowerShare)
 	case w.ZipfExponent < 0 || w.AudioKbps < 0 || w.Budget <= 0:
 		return errors.New("the Zipf exponent and the audio bitrate must not be negative, and the budget must be positive")
 	}
-	return validateLadder(w.LadderKbps)
+	return errors.Join(validateLadder(w.LadderKbps), ValidateStrategy(w.Strategy))
+}
+
+// countHoldingNodes returns the expected number of a site's nodeCount nodes that hold a channel with viewerCount viewers.
+func (w Workload) countHoldingNodes(viewerCount, nodeCount float64) float64 {
+	// A site names the owner for 5 joins a second, and a session lasts a minute.
+	const ownerViewerCount = 300
+	if !w.JoinsAnyNode {
+		viewerCount = max(viewerCount-ownerViewerCount, 0)
+	}
+	return 1 + (nodeCount-1)*(1-math.Pow(1-1/nodeCount, viewerCount))
+}
+
+// predictReplicaCPU returns the cores of all origins and followers. Every channel counts as streamed unless the strategy streams none.
+func (w Workload) predictReplicaCPU() float64 {
+	bitrate, cores := w.AudioKbps*1000, replicaChannelCPU
+	for _, rendition := range buildLadder(w.LadderKbps) {
+		bitrate += rendition
+	}
+	if w.Strategy != StrategyAllRegional {
+		cores += replicaStreamingCPU
+	}
+	return float64(w.ChannelCount) * (cores + bitrate*replicaBitCPU)
 }
 
 // RegionSizing is the predicted load of one region.
@@ -97,8 +141,10 @@ type RegionSizing struct {
 	Region string        `json:"region"`
 	Sites  []SiteOutcome `json:"sites"`
 	// RelayCPU is the cores that regional nodes need to feed the sites.
-	RelayCPU  float64 `json:"relay_cpu_cores"`
-	SolverGap float64 `json:"solver_gap"`
+	RelayCPU float64 `json:"relay_cpu_cores"`
+	// ReplicaCPU is the cores for an equal share of the channels' origins and followers.
+	ReplicaCPU float64 `json:"replica_cpu_cores"`
+	SolverGap  float64 `json:"solver_gap"`
 }
 
 // SizeTopology places workload on a normalized topology, with the default costs.
@@ -112,11 +158,14 @@ func SizeTopology(layout topology.Topology, workload Workload) ([]RegionSizing, 
 		solution := decision.Solution
 		sizings = append(sizings, RegionSizing{Region: region.Name, Sites: outcomes, RelayCPU: solution.Use[len(solution.Use)-1], SolverGap: solution.Gap()})
 	}
+	for index := range sizings {
+		sizings[index].ReplicaCPU = workload.predictReplicaCPU() / float64(len(sizings))
+	}
 	return sizings, nil
 }
 
 // BuildSnapshot draws the feeds of one region for workload. Channels originate
-// in each region in turn, and viewers are spread evenly over the renditions.
+// in each region in turn.
 func BuildSnapshot(layout topology.Topology, region string, workload Workload) *Snapshot {
 	random := rand.New(rand.NewPCG(workload.Seed, 0))
 	channels, popularity := make([]Channel, workload.ChannelCount), make([]float64, workload.ChannelCount)
@@ -149,14 +198,17 @@ func BuildSnapshot(layout topology.Topology, region string, workload Workload) *
 				Upstream: upstreamDelays[index%len(upstreamDelays)], Current: plan.Assignment{Cut: plan.DefaultCut},
 			}
 			for rendition := range feed.Channel.Ladder {
-				feed.Viewers[rendition] = drawPoisson(random, siteViewers*popularity[index]/totalPopularity/float64(len(feed.Channel.Ladder)))
+				feed.Viewers[rendition] = drawPoisson(random, siteViewers*popularity[index]/totalPopularity*workload.getRenditionShare(rendition, len(feed.Channel.Ladder)))
 			}
 			if feed.countViewers() > 0 {
+				feed.NodeCount = workload.countHoldingNodes(feed.countViewers(), float64(max(description.Nodes, 1)))
 				site.Feeds = append(site.Feeds, feed)
 				feed.Channel.SiteCount++
 			}
 		}
-		snapshot.setReserve(&site, 0)
+		if snapshot.setReserve(&site, 0); workload.Strategy != "" {
+			snapshot.fixForms(workload.Strategy, &site)
+		}
 		snapshot.Sites = append(snapshot.Sites, site)
 	}
 	return snapshot

@@ -114,6 +114,8 @@ type Feed struct {
 	Channel *Channel
 	// Viewers counts viewers by the rendition that they play if nothing is capped.
 	Viewers [media.MaxRenditions]float64
+	// NodeCount is the number of the site's nodes that hold the channel. Less than 1 counts as 1.
+	NodeCount float64
 	// HLSShare is the fraction of viewers that use LL-HLS.
 	HLSShare float64
 	// Upstream is the p99 age of a part's end when the regional node has it.

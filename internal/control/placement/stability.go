@@ -48,8 +48,6 @@ const (
 	ReasonStrategy Reason = "strategy"
 	// ReasonBudget brings viewers within the budget.
 	ReasonBudget Reason = "budget"
-	// ReasonCongestion takes unwatched renditions off a congested link.
-	ReasonCongestion Reason = "congestion"
 	// ReasonQuality allows better renditions again.
 	ReasonQuality Reason = "quality"
 	// ReasonDelay lowers the delay of a feed that is within its budget.
@@ -235,8 +233,10 @@ func (p *Planner) listCandidates(siteIndex int) (candidates []candidate) {
 func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice bool) Reason {
 	feed := &site.Feeds[next.feed]
 	current, target := getForm(feed.Current), getForm(next.target)
-	if !feed.allowsForm(current) {
+	if !feed.allowsForm(current) && feed.HasFixedForm {
 		return ReasonStrategy
+	} else if !feed.allowsForm(current) {
+		return ReasonSavings
 	}
 	if isSacrifice {
 		var savings solver.Vector
@@ -250,8 +250,6 @@ func explainMove(site *Site, next candidate, prices solver.Vector, isSacrifice b
 		return ReasonQuality
 	case feed.predictLateShare(site, target, budget) < feed.predictLateShare(site, current, budget)-lateTolerance:
 		return ReasonBudget
-	case site.Congested && feed.Current.Cut == plan.CutAllEdge:
-		return ReasonCongestion
 	case next.change.Dot(&floorPrices) < 0 && target.getFillTime() >= current.getFillTime():
 		return ReasonSavings
 	}

@@ -101,6 +101,8 @@ type FeedStatus struct {
 	Forms           []OptionStatus `json:"forms"`
 	PredictionError float64        `json:"prediction_error_ms"`
 	Gain            Gain           `json:"gain"`
+	// FramesGain is what single frames would save against the assignment, under its rendition cap.
+	FramesGain Gain `json:"single_frames_gain"`
 }
 
 // Gain is what a feed's assignment is predicted to save, against whole parts with every stage on the
@@ -252,7 +254,8 @@ func (p *Planner) describeFeed(site *Site, feed *feedState) FeedStatus {
 	readyAge := feed.readyAge.estimateP99()
 	status := FeedStatus{
 		Site: site.Name, Assignment: feed.Current, Active: feed.sample.Active, Upstream: feed.sample.Upstream, Reason: feed.reason,
-		Playback: describePlayback(feed), Gain: p.snapshot.predictGain(site, &feed.Feed),
+		Playback: describePlayback(feed), Gain: p.snapshot.predictGain(site, &feed.Feed, formAllRegional.withCap(0), feed.Current),
+		FramesGain:      p.snapshot.predictGain(site, &feed.Feed, feed.Current, formFrames.withCap(feed.Current.RenditionCap)),
 		PredictionError: roundTenth(feed.Upstream + site.Transit - readyAge),
 	}
 	if status.Reason == "" && feed.Current != (plan.Assignment{Cut: plan.DefaultCut}) {
@@ -294,13 +297,14 @@ func (s *Snapshot) describeOption(site *Site, feed *Feed, form Form) OptionStatu
 	}
 }
 
-func (s *Snapshot) predictGain(site *Site, feed *Feed) Gain {
-	form := getForm(feed.Current)
-	reference := s.predictUse(site, feed, feed.computeDemand(0), formAllRegional)
-	use := s.predictUse(site, feed, feed.computeDemand(feed.Current.RenditionCap), form)
+// predictGain returns what the assignment to saves against the assignment from.
+func (s *Snapshot) predictGain(site *Site, feed *Feed, from, to plan.Assignment) Gain {
+	reference := s.predictUse(site, feed, feed.computeDemand(from.RenditionCap), getForm(from))
+	use := s.predictUse(site, feed, feed.computeDemand(to.RenditionCap), getForm(to))
+	// The forms differ only in the age at the site, and players follow that.
+	delay := roundTenth(feed.modelPlayout(site, getForm(from)).push - feed.modelPlayout(site, getForm(to)).push)
 	return Gain{
-		Age:     roundTenth(formAllRegional.getFillTime() - form.getFillTime()),
-		Delay:   roundTenth(feed.predictPlayout(site, formAllRegional).push - feed.predictPlayout(site, form).push),
+		Age: delay, Delay: delay,
 		EdgeCPU: reference[dimensionCPU] - use[dimensionCPU], RegionalCPU: reference[dimensionRegionalCPU] - use[dimensionRegionalCPU],
 		Backhaul: int64(reference[dimensionBackhaul] - use[dimensionBackhaul]),
 	}

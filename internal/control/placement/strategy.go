@@ -60,7 +60,11 @@ func (f *Feed) allowsForm(form Form) bool {
 	if f.KeepForm {
 		return form == getForm(f.Current)
 	}
-	return !f.HasFixedForm || form == f.FixedForm
+	if f.HasFixedForm {
+		return form == f.FixedForm
+	}
+	// Only a pin or the plan of an earlier release has an earlier cut.
+	return form.Cut >= plan.DefaultCut
 }
 
 // selectStreamedFeeds returns the indexes of the first feeds that the edge can stream, by popularity, or by budget before that.

@@ -72,5 +72,8 @@ func TestGainComparesWithAllRegionalAndNoCap(t *testing.T) {
 	require.Negative(t, atDefault.EdgeCPU)
 	require.Positive(t, atDefault.RegionalCPU)
 	require.Zero(t, s.planner.DescribeChannel("ch1").Sites[0].Gain)
+	require.InDelta(t, atDefault.Delay, s.planner.DescribeChannel("ch1").Sites[0].FramesGain.Delay, 0.1)
+	require.Negative(t, s.planner.DescribeChannel("ch1").Sites[0].FramesGain.EdgeCPU)
+	require.Zero(t, s.planner.DescribeChannel("ch0").Sites[0].FramesGain)
 	require.InDelta(t, 1300e3, s.planner.DescribeChannel("ch2").Sites[0].Gain.Backhaul, 1e5)
 }
