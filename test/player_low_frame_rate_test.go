@@ -13,11 +13,11 @@ import (
 )
 
 // watchBFrames plays a show with x264's pyramid of three B-frames on the watch page, and returns 8 s from after the join.
-func watchBFrames(t *testing.T, frameRate int, query string) pageRecording {
+func watchBFrames(t *testing.T, frameRate int, query string, outputOptions ...string) pageRecording {
 	t.Helper()
 	running, channel := startSingleSite(t)
 	startClipShow(t, running, channel, encodeClip(t, fmt.Sprint(frameRate),
-		"-t", "60", "-s", "320x180", "-preset", "veryfast", "-x264-params", "b-adapt=0:keyint=8:min-keyint=8", "-max_interleave_delta", "0"))
+		"-t", "60", "-s", "320x180", "-preset", "veryfast", "-x264-params", "b-adapt=0:keyint=8:min-keyint=8", "-max_interleave_delta", "0"), outputOptions...)
 	tab := startBrowser(t)
 	tab.run(chromedp.Navigate(running.InSite("west-1")[0].HTTPURL + "/watch/show?" + query))
 	time.Sleep(chooseLength(6*time.Second, 12*time.Second))
@@ -39,13 +39,20 @@ func TestHLSJSKeepsAudioWithBFramesAtALowFrameRate(t *testing.T) {
 	for _, frameRate := range chooseLength([]int{1}, []int{1, 2, 4}) {
 		for _, player := range chooseLength([]string{"hls.js-default"}, []string{"hls.js", "hls.js-default"}) {
 			t.Run(fmt.Sprint(frameRate, " fps ", player), func(t *testing.T) {
-				recording := watchBFrames(t, frameRate, "player="+player)
+				recording := watchBFrames(t, frameRate, "player="+player, "-max_interleave_delta", "50000")
 				t.Logf("longest silence %.0f ms", recording.findLongestSilence())
 				assert.Positive(t, recording.SlateCount)
 				assert.Less(t, recording.findLongestSilence(), 2000.0)
 			})
 		}
 	}
+}
+
+// By default, ffmpeg holds its audio until the next picture.
+func TestHLSJSKeepsAudioThatArrivesOnceASecond(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
+		assert.Less(t, watchBFrames(t, 1, "player=hls.js-default").findLongestSilence(), 2000.0)
+	})
 }
 
 func TestPlaylistsShowReorderedVideoAtALowFrameRate(t *testing.T) {

@@ -33,9 +33,10 @@ func openLibraryPage(t *testing.T, running *launcher.Cluster, protocol string) *
 }
 
 // startClipShow sends the file at path in real time, and returns once the show is live.
-func startClipShow(t *testing.T, running *launcher.Cluster, channel launcher.Channel, path string) *exec.Cmd {
+func startClipShow(t *testing.T, running *launcher.Cluster, channel launcher.Channel, path string, outputOptions ...string) *exec.Cmd {
 	t.Helper()
-	publish := exec.CommandContext(t.Context(), requireProgram(t, "ffmpeg"), "-nostdin", "-re", "-i", path, "-c", "copy", "-f", "flv", channel.RTMPURLs[0])
+	arguments := slices.Concat([]string{"-nostdin", "-re", "-i", path, "-c", "copy"}, outputOptions, []string{"-f", "flv", channel.RTMPURLs[0]})
+	publish := exec.CommandContext(t.Context(), requireProgram(t, "ffmpeg"), arguments...)
 	require.NoError(t, publish.Start())
 	t.Cleanup(func() { _ = publish.Wait() })
 	waitForShow(t, running, "west-1")
