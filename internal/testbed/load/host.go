@@ -108,11 +108,11 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },
 			OnAcknowledgement: func(acknowledgement client.Acknowledgement) { s.handleAcknowledgement(ledger, acknowledgement) },
 		},
-		OnFrame: func(frame synthetic.Frame, number uint64) {
+		OnFrame: func(frame synthetic.Frame, _ uint64) {
 			hash := xxhash.Sum64(frame.Data)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			ledger.pending[frameKey{frame.Track, number}] = sentFrame{frame.Index, hash}
+			ledger.addFrame(frame.Track, frame.Index, hash)
 			s.counts.Sent++
 			if time.Since(frame.CaptureTime) > host.EncoderDelay+group.SendInterval+maxFrameLag {
 				s.counts.Late++
@@ -140,9 +140,8 @@ func (s *show) handleAcknowledgement(ledger *frameLedger, acknowledgement client
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !acknowledgement.Saved {
-		// The frames stay pending: a late answer of a former origin can still report them as saved.
+		// A late answer of a former origin can still report the frames as saved.
 		return
 	}
-	s.counts.Saved += acknowledgement.FrameCount
-	ledger.addSavedRange(acknowledgement, s.readClock())
+	s.counts.Saved += ledger.addSavedRange(acknowledgement, s.readClock())
 }

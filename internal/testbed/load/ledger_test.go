@@ -19,7 +19,7 @@ func TestRangesAroundADiscardedFrameAreOnePart(t *testing.T) {
 	var parts []acknowledgedPart
 	ledger := newFrameLedger(0, func(part acknowledgedPart) { parts = append(parts, part) })
 	for number := range uint64(5) {
-		ledger.pending[frameKey{media.TrackAudio, number}] = sentFrame{index: 100 + number, hash: 10 + number}
+		ledger.addFrame(media.TrackAudio, 100 + number, 10 + number)
 	}
 	for _, saved := range []client.Acknowledgement{
 		{PartIndex: 7, FirstFrame: 0, FrameCount: 1}, {PartIndex: 7, FirstFrame: 2, FrameCount: 2}, {PartIndex: 8, FirstFrame: 4, FrameCount: 1},
@@ -43,7 +43,7 @@ func TestLateFramesReadBackFromARecordThatHasOthers(t *testing.T) {
 	for number := range uint64(8) {
 		frame := source.Next()
 		frames = append(frames, media.SourceFrame{Number: number, DecodeTime: frame.Time, Keyframe: true, Data: frame.Data})
-		ledger.pending[frameKey{media.TrackAudio, number}] = sentFrame{index: number, hash: xxhash.Sum64(frame.Data)}
+		ledger.addFrame(media.TrackAudio, number, xxhash.Sum64(frame.Data))
 	}
 	ledger.addSavedRange(client.Acknowledgement{Track: media.TrackAudio, PartIndex: 7, FirstFrame: 1, FrameCount: 3, IsBacklog: true}, 0)
 	require.Len(t, parts, 1)
@@ -58,4 +58,32 @@ func TestLateFramesReadBackFromARecordThatHasOthers(t *testing.T) {
 	}
 	assert.Equal(t, history.Frames{First: 1, Last: 3, Count: 3, Digest: parts[0].digest}, readBack(frames[6:], frames[:5]))
 	assert.Equal(t, 2, readBack(frames[:2], frames[3:]).Count)
+}
+
+// A new origin can save late frames in a backlog record while an earlier origin's part
+// with some of them is saved too. The publisher reports both ranges whole.
+func TestOverlappingAcknowledgementsEachDescribeAllTheirFrames(t *testing.T) {
+	record := client.Acknowledgement{Track: media.TrackVideo0, PartIndex: 9, FirstFrame: 0, FrameCount: 3, IsBacklog: true}
+	part := client.Acknowledgement{Track: media.TrackVideo0, PartIndex: 7, FirstFrame: 1, FrameCount: 3}
+	for _, order := range [][]client.Acknowledgement{{record, part}, {part, record}} {
+		var parts []acknowledgedPart
+		s := &show{Generator: &Generator{}}
+		ledger := newFrameLedger(0, func(part acknowledgedPart) { parts = append(parts, part) })
+		for number := range uint64(5) {
+			ledger.addFrame(media.TrackVideo0, 100 + number, 10 + number)
+		}
+		for _, saved := range order {
+			saved.Saved = true
+			s.handleAcknowledgement(ledger, saved)
+		}
+		ledger.closeParts()
+		for index := range parts {
+			parts[index].savedAt = 0
+		}
+		assert.Equal(t, []acknowledgedPart{
+			{track: media.TrackVideo0, index: 9, firstFrame: 100, lastFrame: 102, isBacklog: true, frameCount: 3, digest: chainDigest(chainDigest(10, 11), 12)},
+			{track: media.TrackVideo0, index: 7, firstFrame: 101, frameCount: 3, digest: chainDigest(chainDigest(11, 12), 13)},
+		}, parts)
+		assert.Equal(t, 4, s.counts.Saved, "a frame that counts twice would hide the loss of the fifth")
+	}
 }
