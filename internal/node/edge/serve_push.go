@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
@@ -431,10 +432,21 @@ func (e *exchange) selectVideo(current *view, slot *slot, covered coverage, now 
 		return nil, push.CauseHost
 	case e.push.gapCause != 0 && (!trackEntry.Keyframe || covered != coverageNone):
 		return nil, e.push.gapCause
-	case part == nil && (!current.reachable.Contains(e.track) || now.UnixNano() > slot.tracks[e.track].deadline.Load()+int64(pushGracePeriod)):
+	case part == nil && (!current.reachable.Contains(e.track) || e.isVideoOverdue(current, slot, now)):
 		return nil, push.CauseUpstream
 	case slot.entry.Index < e.push.shedBefore || min(now.Sub(slot.arrivalTime), now.Sub(e.push.backlogStart)) > maxVideoBacklog:
 		return nil, push.CauseSlowReader
 	}
 	return part, 0
+}
+
+// isVideoOverdue reports whether the missing part of awaited should become a gap. Video resumes only
+// at a keyframe, so a gap gains nothing until a later one has arrived or another rendition is planned.
+func (e *exchange) isVideoOverdue(current *view, awaited *slot, now time.Time) bool {
+	if now.UnixNano() <= awaited.tracks[e.track].deadline.Load()+int64(pushGracePeriod) {
+		return false
+	}
+	return e.push.substitute != e.track || now.Sub(awaited.arrivalTime) >= maxVideoBacklog || slices.ContainsFunc(current.window, func(later *slot) bool {
+		return later.entry.Index > awaited.entry.Index && later.loadPart(e.track) != nil && later.startsVideo(e.track)
+	})
 }

@@ -98,7 +98,7 @@ func TestPushGapsHaveCauses(t *testing.T) {
 
 	f.putEntry(f.timeline.Next())
 	client.expect("entry 5")
-	f.advanceClock(backfillTimeout + pushGracePeriod)
+	f.advanceClock(maxVideoBacklog)
 	client.expect("gap v0 5-6 upstream")
 
 	for range 4 {
@@ -255,4 +255,27 @@ func TestDrainingNodeRepeatsItsMove(t *testing.T) {
 	viewer.expect("move ", "entry 0")
 	f.advanceClock(time.Second)
 	viewer.expect("move ")
+}
+
+func TestLateVideoIsSentUntilALaterKeyframeHasArrived(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(3)
+	client := f.openPush("push?tracks=v0&from=%d", media.FirstIndex(1)+2)
+	client.expect("entry 2", "init v0", "v0 2")
+
+	late := f.putEntry(f.timeline.Next())
+	client.expect("entry 3")
+	f.advanceClock(backfillTimeout + pushGracePeriod + time.Millisecond)
+	f.putParts(1)
+	client.expect("entry 4")
+	f.putVideo(late)
+	client.expect("v0 3", "v0 4")
+
+	f.putEntry(f.timeline.Next())
+	client.expect("entry 5")
+	f.advanceClock(videoTimeout + pushGracePeriod + time.Millisecond)
+	keyframe := f.timeline.Next()
+	keyframe.Tracks[1].Keyframe = true
+	f.putVideo(f.putEntry(keyframe))
+	client.expect("entry 6", "gap v0 5-6 upstream", "v0 6")
 }
