@@ -126,6 +126,8 @@ type Controller struct {
 	// The last join came at joinTime, and the last that found the node full at fullTime.
 	joinTime, fullTime time.Duration
 	hasBacklog         bool
+	// recommendationTime is that of the last call of Recommend.
+	recommendationTime time.Duration
 	// excessCount viewers are above the limit and have not been moved. It was last not positive at withinLimitTime.
 	excessCount     int
 	withinLimitTime time.Duration
@@ -142,7 +144,7 @@ func New(limits Limits) *Controller {
 	c := &Controller{
 		egress:    egressAllocator{maxBitrate: NoMaxBitrate, changeTime: never},
 		senders:   senderSet{},
-		faultTime: never, joinTime: never, fullTime: never,
+		faultTime: never, joinTime: never, fullTime: never, recommendationTime: never,
 	}
 	c.SetLimits(limits)
 	return c

@@ -574,3 +574,43 @@ func TestStreamingViewersGetLongerChunksBeforeAnyoneIsRefused(t *testing.T) {
 		m.requireNormal(t)
 	}
 }
+
+func TestStreamingViewersGetLongerChunksBeforeABusyMachineRedirects(t *testing.T) {
+	m := newModel(Limits{}, 100_000, "wa0")
+	node := m.nodes[0]
+	node.isStreaming, node.viewerCount, node.machineCapacity = true, 7000, 10_000
+	m.run(10*time.Second, nil)
+	require.Zero(t, node.WriteInterval())
+	node.viewerCount = 8000
+	m.run(5*time.Second, nil)
+	require.Equal(t, MaxWriteInterval, node.WriteInterval())
+	node.viewerCount = 5000
+	m.run(8*time.Second, nil)
+	require.Zero(t, node.WriteInterval())
+}
+
+func TestRecommendationsKeepASlowMachineFromRedirecting(t *testing.T) {
+	m := newModel(Limits{}, 100_000, "wa0", "wa1", "wa2")
+	for _, node := range m.nodes {
+		node.machineCapacity = 15_000
+	}
+	m.nodes[0].machineCapacity = 5000
+	// Each node is asked by 7,500 viewers. Every second one watches a rare channel.
+	m.run(50*time.Second, func() {
+		for index := range 30 {
+			for _, asked := range m.nodes {
+				owner, isRare := m.nodes[index%3], index%2 == 0
+				preferred := ""
+				if isRare && owner != asked {
+					preferred = owner.name
+				}
+				m.join(m.byName[cmp.Or(asked.Recommend(m.now, preferred, isRare), asked.name)], 1)
+			}
+		}
+	})
+	for _, node := range m.nodes {
+		assert.Less(t, float64(node.viewerCount)/node.machineCapacity, 0.8, node.name)
+		assert.Zero(t, node.redirectCount, node.name)
+	}
+	assert.Equal(t, "wa1", m.byName["wa2"].Recommend(m.now, "wa1", true), "an owner that is not busy keeps its channel")
+}

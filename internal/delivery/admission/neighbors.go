@@ -64,6 +64,8 @@ type neighbor struct {
 	offer    Offer
 	// sent counts the viewers that offer may not include yet.
 	sent recentCount
+	// recommended counts the results of Recommend.
+	recommended recentCount
 }
 
 // countRemaining returns what is left of the neighbor's offer.
@@ -112,6 +114,7 @@ func (t neighborTable) find(name string) *neighbor {
 
 func (t neighborTable) advance(now time.Duration) {
 	for _, n := range t {
+		n.recommended.advance()
 		if n.sent.advance(); now-n.pollTime > offerLifetime {
 			n.state, n.offer = unpolled, Offer{}
 		}

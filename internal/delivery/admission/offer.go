@@ -40,8 +40,8 @@ type Request struct {
 }
 
 // PlanPoll returns the neighbors to ask for an offer in this Interval: the site's
-// nodes while the node is busy, and all while it may soon have viewers that the
-// site cannot take. Any other node asks nobody, so it opens no link for this.
+// nodes while the node is busy or is asked where to join, and all while it may soon
+// have viewers that the site cannot take. Any other node asks nobody, so it opens no link for this.
 func (c *Controller) PlanPoll(now time.Duration) (request Request, names []string) {
 	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime {
 		return request, nil
@@ -50,7 +50,7 @@ func (c *Controller) PlanPoll(now time.Duration) (request Request, names []strin
 	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit())
 	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising() || c.isMachineAbove(handoverLoad)
 	for _, n := range c.neighbors {
-		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && c.Load() >= pollLoad {
+		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && (c.Load() >= pollLoad || c.isRecommending(now)) {
 			names = append(names, n.Name)
 		}
 	}

@@ -26,9 +26,9 @@ func weighViewers(sample Sample, writeInterval time.Duration) float64 {
 	return float64(sample.ViewerCount) + furtherCost*float64(min(sample.StreamingViewerCount, sample.ViewerCount))
 }
 
-// updateWriteInterval gives up the delay of streaming viewers before the node becomes full.
+// updateWriteInterval gives up the delay of streaming viewers before the node becomes full or its machine busy.
 func (c *Controller) updateWriteInterval(sample Sample) {
-	switch load := c.load.measureProcessors(); {
+	switch load := max(c.load.measureProcessors(), c.load.machine.Utilization/maxMachineUtilization); {
 	case load < shortenLoad && c.reduction == 0:
 		c.writeInterval = max(0, c.writeInterval-shortenStep)
 	case load < lengthenLoad || sample.StreamingViewerCount == 0 || sample.ViewerCount < minViewerLimit:

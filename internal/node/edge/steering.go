@@ -52,16 +52,22 @@ func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 	return nodes[0], true
 }
 
-// selectSiteNode returns the node of this site for a viewer of channel. That is the
-// channel's owner while it has few viewers, so that no other node has to hold it.
+// selectSiteNode returns the node of this site for a viewer of channel. That is the channel's owner while it has
+// few viewers, so that no other node has to hold it, and otherwise this node. A busy machine is passed over.
 func (a *admitter) selectSiteNode(channel string) cluster.Node {
-	env := a.service.env
+	env, now := a.service.env, a.service.now()
 	members := env.Directory.Members()
 	owner, found := members.FindNode(a.service.source.FindSiteOwner(channel))
 	nodeCount := max(1, len(members.InSite(cluster.RoleEdge, env.Self.Site)))
-	if found && owner.Site == env.Self.Site && owner.Name != env.Self.Name && !owner.Draining && !env.Transport.Peer(owner.Name).Silent &&
-		a.ownerJoins.allowJoin(a.service.now(), channel, max(1, maxOwnerJoins/nodeCount), ownerWindow) {
-		return owner
+	preferred, isOwner := "", owner.Name == env.Self.Name
+	if found && owner.Site == env.Self.Site && !isOwner && !owner.Draining && !env.Transport.Peer(owner.Name).Silent &&
+		a.ownerJoins.allowJoin(now, channel, max(1, maxOwnerJoins/nodeCount), ownerWindow) {
+		preferred, isOwner = owner.Name, true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if selected, found := members.FindNode(a.controller.Recommend(a.readClock(), preferred, isOwner)); found {
+		return selected
 	}
 	return a.service.getSelf()
 }
