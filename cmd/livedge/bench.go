@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -53,6 +55,7 @@ valid and every promise and threshold holds. docs/reference/scenarios.md describ
 
 	set.StringVar(&flags.shard, "shard", "", "run only part I/N of the load, with I from 0")
 	set.StringSliceVar(&options.Shard.Sites, "sites", nil, "run only the hosts of these regions and the viewers of these edge sites or nodes")
+	set.IntVar(&options.Shard.HandoverPort, "handover-port", 0, "run each session on the machine of its edge node, whose generator listens on this TCP port")
 	set.StringVar(&flags.startAt, "start-at", "", "RFC 3339 time at which the warm-up ends, the same for every shard")
 	set.StringVar(&flags.resultFile, "result", "", "write this shard's result to this file, for livedge check")
 	set.BoolVar(&options.Coordinate, "coordinate", false, "make this shard inject the faults and moves and read the nodes' metrics")
@@ -76,7 +79,7 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if flags.isDryRun {
-		return yaml.NewEncoder(command.OutOrStdout()).Encode(options.Scenario)
+		return printScenario(command.OutOrStdout(), options.Scenario)
 	}
 	if err := parseShardFlags(&options, flags); err != nil {
 		return err
@@ -109,6 +112,20 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 		}
 	}
 	return concludeRun(command, results, flags.reportFile)
+}
+
+// printScenario ends with a comment for each cap, which a program that injects the faults needs.
+func printScenario(output io.Writer, s *scenario.Scenario) error {
+	if err := yaml.NewEncoder(output).Encode(s); err != nil {
+		return err
+	}
+	traffic := s.EstimateTraffic()
+	for index, fault := range s.Faults {
+		if kbps := traffic.GetCapKbps(fault); kbps > 0 {
+			fmt.Fprintf(output, "# faults[%d] caps its links at %.0f kbit/s\n", index, kbps)
+		}
+	}
+	return nil
 }
 
 func addOverrideFlags(set *pflag.FlagSet, overrides *scenario.Scenario) {
@@ -149,6 +166,8 @@ func parseShardFlags(options *bench.Options, flags benchFlags) (err error) {
 		return fmt.Errorf("--processes %d must not be negative", options.ProcessCount)
 	case options.ClusterPath != "" && len(s.DisabledSafeguards) > 0:
 		return errors.New("disabled_safeguards configures nodes at their start, so it cannot apply to --cluster")
+	case shard.HandoverPort < 0 || shard.HandoverPort > math.MaxUint16 || shard.HandoverPort > 0 && len(shard.Sites) == 0:
+		return fmt.Errorf("--handover-port %d must be from 1 to 65535, and needs --sites with this machine's edge nodes", shard.HandoverPort)
 	case flags.shard == "" && len(shard.Sites) == 0:
 	case options.ClusterPath == "" || flags.startAt == "" || flags.resultFile == "":
 		return errors.New("--shard and --sites need --cluster, --start-at and --result")

@@ -231,6 +231,9 @@ func (r *run) addSeries(report *Report) {
 		}
 		report.Series[cmp.Or(region, "all")] = series
 	}
+	for second := range countSeconds(r.scenario.Duration) {
+		report.Series["all"]["violations"] = append(report.Series["all"]["violations"], float64(r.checked.ViolationSeconds[second]))
+	}
 	_, report.Load.PeakViewers = summarizeValues(report.Series["all"]["viewers"])
 	_, report.Load.PeakJoinsPerSecond = summarizeValues(report.Series["all"]["joins"])
 }

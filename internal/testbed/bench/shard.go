@@ -68,7 +68,7 @@ func divideShard(options Options) (shards []load.Shard) {
 	}
 	appendShards := func(only string, count int) {
 		for index := range count {
-			shards = append(shards, load.Shard{Index: whole.Index + index*whole.Count, Count: whole.Count * count, Sites: whole.Sites, Only: only})
+			shards = append(shards, load.Shard{Index: whole.Index + index*whole.Count, Count: whole.Count * count, Sites: whole.Sites, Only: only, HandoverPort: whole.HandoverPort})
 		}
 	}
 	share := max(1.0/viewersPerProcess, load.EstimateViewerCores(options.Scenario)/coresPerProcess)

@@ -167,6 +167,7 @@ func (c *Checker) report(rule Rule, event *history.Event, format string, argumen
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.result.Violations[rule]++
+	c.result.ViolationSeconds[min(max(int(event.Time/time.Second), 0), int((c.scenario.Duration-1)/time.Second))]++
 	if !isExample(c.result.Violations[rule]) {
 		return
 	}

@@ -38,6 +38,8 @@ type Result struct {
 	Examples   []Violation         `json:"examples"`
 	Checks     [promiseCount]int64 `json:"checks"`
 	GapCauses  map[string]int64    `json:"gap_causes"`
+	// ViolationSeconds counts the violations of a viewer, probe or read-back by the second of the run.
+	ViolationSeconds map[int]int64 `json:"violation_seconds,omitempty"`
 	// Digests has the hashes of a sample of parts and frames.
 	Digests map[string]uint64  `json:"digests"`
 	Frames  history.HostCounts `json:"frames"`
@@ -50,7 +52,7 @@ type Result struct {
 }
 
 func newResult() Result {
-	return Result{Violations: map[Rule]int64{}, GapCauses: map[string]int64{}, Digests: map[string]uint64{}}
+	return Result{Violations: map[Rule]int64{}, ViolationSeconds: map[int]int64{}, GapCauses: map[string]int64{}, Digests: map[string]uint64{}}
 }
 
 func (r *Result) addProblem(problem string) {
@@ -96,6 +98,9 @@ func (r *Result) Merge(other *Result) {
 	}
 	for rule, count := range other.Violations {
 		r.Violations[rule] += count
+	}
+	for second, count := range other.ViolationSeconds {
+		r.ViolationSeconds[second] += count
 	}
 	for cause, count := range other.GapCauses {
 		r.GapCauses[cause] += count

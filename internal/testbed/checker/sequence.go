@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -55,6 +56,10 @@ type gapSignal struct {
 	cause       string
 	// isUnexplained is true once the gap has been counted as one without a fault.
 	isUnexplained bool
+}
+
+func (g gapSignal) String() string {
+	return fmt.Sprintf("%s/%d to %d (%s)", g.track, g.first, g.last, g.cause)
 }
 
 // addSignal returns the stored signal, and false if signal only extends an
@@ -188,8 +193,8 @@ func (s *session) resolveHoles(event *history.Event, now time.Duration) {
 	q.holes = slices.DeleteFunc(q.holes, func(open hole) bool {
 		missing, isMissing := q.findMissing(open)
 		if isMissing && now-open.at >= reorderTime {
-			s.checker.report(RuleSkip, s.locate(event, open.at), "%s parts %d to %d were skipped, and no signal covers part %d",
-				[laneCount]string{"audio", "video"}[open.lane], open.first, open.last, missing)
+			s.checker.report(RuleSkip, s.locate(event, open.at), "%s parts %d to %d were skipped, and no signal covers part %d; the latest signals are %v",
+				[laneCount]string{"audio", "video"}[open.lane], open.first, open.last, missing, q.signals[max(len(q.signals)-6, 0):])
 			return true
 		}
 		return !isMissing

@@ -14,14 +14,14 @@ import (
 const directoryTimeout = 50 * time.Millisecond
 
 // findFirstNode asks the viewer's node which node of its site should serve
-// channel, as an application does when it lists a show. A generator that is bound
-// to one node has its ownerTable instead. A lookup that fails stays with the viewer's node.
+// channel, as an application does when it lists a show. A lookup that fails stays with
+// the viewer's node, as does a generator that is bound to it and cannot hand sessions over.
 func (g *Generator) findFirstNode(ctx context.Context, v *viewer, channel string) int {
 	home := g.nodes[v.node]
-	if len(g.siteNodes[v.Site]) == 1 || g.isBoundTo(v.node) {
+	if len(g.siteNodes[v.Site]) == 1 || g.isBoundTo(v.node) && g.Shard.HandoverPort == 0 {
 		return v.node
 	}
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(directoryTimeout, g.getLeadTime()/2))
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, home.HTTPURL+"/edges?limit=1&channel="+channel, nil)
 	if err != nil {

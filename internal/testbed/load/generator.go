@@ -39,6 +39,8 @@ type Shard struct {
 	Sites []string `json:"sites,omitempty"`
 	// Only is OnlyHosts or OnlyViewers, or empty for both.
 	Only string `json:"only,omitempty"`
+	// HandoverPort, unless 0, is where the generator on each edge node's machine accepts sessions. Sites then names nodes.
+	HandoverPort int `json:"handover_port,omitempty"`
 }
 
 // The values of Shard.Only.
@@ -111,7 +113,6 @@ type Generator struct {
 	nodes     []launcher.Node
 	nodeByURL map[string]int
 	siteNodes [][]int
-	owners    ownerTable
 	// siteByAddress has the edge site of each viewer port, as host:port.
 	siteByAddress map[string]int
 	// egressLinks has this shard's part of the egress of each edge site that has a cap.
@@ -149,7 +150,6 @@ func New(options Options) (*Generator, error) {
 		}
 	}
 	g.indexSites()
-	g.owners = g.newOwnerTable()
 	for _, name := range options.Shard.Sites {
 		if !knownNames[name] {
 			return nil, fmt.Errorf("the shard's site %q is not a site or a node of the topology", name)
@@ -221,6 +221,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) (viewerCount int) 
 			workers.Go(func() { g.runCohort(ctx, cohortIndex) })
 		}
 		workers.Go(func() { g.runProbes(measurement) })
+		if g.Shard.HandoverPort != 0 {
+			workers.Go(func() { g.acceptSessions(measurement, func(plan *sessionPlan) { g.runSession(ctx, plan) }) })
+		}
 	}
 	workers.Go(func() { g.sampleReadBacks(ctx, measurement) })
 	workers.Go(func() { g.measureLag(measurement) })

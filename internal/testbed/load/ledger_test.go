@@ -19,7 +19,7 @@ func TestRangesAroundADiscardedFrameAreOnePart(t *testing.T) {
 	var parts []acknowledgedPart
 	ledger := newFrameLedger(0, func(part acknowledgedPart) { parts = append(parts, part) })
 	for number := range uint64(5) {
-		ledger.addFrame(media.TrackAudio, 100 + number, 10 + number)
+		ledger.addFrame(media.TrackAudio, 100+number, 10+number)
 	}
 	for _, saved := range []client.Acknowledgement{
 		{PartIndex: 7, FirstFrame: 0, FrameCount: 1}, {PartIndex: 7, FirstFrame: 2, FrameCount: 2}, {PartIndex: 8, FirstFrame: 4, FrameCount: 1},
@@ -70,7 +70,7 @@ func TestOverlappingAcknowledgementsEachDescribeAllTheirFrames(t *testing.T) {
 		s := &show{Generator: &Generator{}}
 		ledger := newFrameLedger(0, func(part acknowledgedPart) { parts = append(parts, part) })
 		for number := range uint64(5) {
-			ledger.addFrame(media.TrackVideo0, 100 + number, 10 + number)
+			ledger.addFrame(media.TrackVideo0, 100+number, 10+number)
 		}
 		for _, saved := range order {
 			saved.Saved = true

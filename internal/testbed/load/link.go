@@ -63,21 +63,22 @@ func dialNonblocking(dial emulator.DialFunc) emulator.DialFunc {
 
 // newViewerDialer returns the last mile of one session. An ideal last mile is a
 // plain socket, which needs no goroutine and no copy.
-func (g *Generator) newViewerDialer(v *viewer, session scenario.Session, steps []scenario.BandwidthStep) (dial emulator.DialFunc, stop func()) {
+func (g *Generator) newViewerDialer(session *sessionPlan) (dial emulator.DialFunc, stop func()) {
+	cohort, steps := &g.Scenario.Viewers[session.CohortIndex], session.Bandwidth
 	var lastMile *emulator.LastMile
-	if stop = func() {}; !isIdeal(v.cohort.Network, steps) {
+	if stop = func() {}; !isIdeal(cohort.Network, steps) {
 		lastMile = emulator.NewLastMile(emulator.Profile{})
-		stop = g.followSteps(lastMile, v.cohort.Network, steps)
+		stop = g.followSteps(lastMile, cohort.Network, steps)
 	}
 	dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		return g.selectDialer(lastMile, address)(ctx, network, address)
 	}
-	if !v.cohort.SingleSite && !session.Vanishes {
+	if !cohort.SingleSite && !session.Vanishes {
 		return dial, stop
 	}
 	next := dial
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if v.cohort.SingleSite && g.findSite(address) != v.Site {
+		if cohort.SingleSite && g.findSite(address) != session.Site {
 			return nil, errUnreachable
 		}
 		conn, err := next(ctx, network, address)

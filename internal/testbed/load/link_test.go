@@ -29,8 +29,8 @@ func TestEgressIsChargedToTheSiteThatSends(t *testing.T) {
 	g.nodes[1].HTTPURL = server.URL
 	g.indexSites()
 	for _, network := range []scenario.Network{{}, {RoundTrip: 2 * time.Millisecond}} {
-		v := &viewer{Viewer: &scenario.Viewer{Site: 0}, cohort: &scenario.Cohort{Network: network}}
-		dial, stop := g.newViewerDialer(v, scenario.Session{}, []scenario.BandwidthStep{{Kbps: math.Inf(1)}})
+		g.Scenario.Viewers = []scenario.Cohort{{Network: network}}
+		dial, stop := g.newViewerDialer(&sessionPlan{Site: 0, Bandwidth: []scenario.BandwidthStep{{Kbps: math.Inf(1)}}})
 		defer stop()
 		client, startedAt := http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: 20 * time.Second}, time.Now()
 		response, err := client.Get(server.URL)

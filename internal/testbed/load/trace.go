@@ -31,12 +31,12 @@ type sessionTrace struct {
 	node atomic.Int64
 }
 
-func (g *Generator) newSessionTrace(v *viewer, channel int) *sessionTrace {
-	t := &sessionTrace{generator: g, channel: &g.channels[channel], id: v.id, joined: g.readClock(), record: g.Recorder.NewSession()}
+func (g *Generator) newSessionTrace(plan *sessionPlan) *sessionTrace {
+	t := &sessionTrace{generator: g, channel: &g.channels[plan.Channel], id: plan.ID, joined: g.readClock(), record: g.Recorder.NewSession()}
 	for track := range t.requested {
 		t.requested[track] = t.joined
 	}
-	t.node.Store(int64(v.node))
+	t.node.Store(int64(plan.Nodes[0]))
 	return t
 }
 

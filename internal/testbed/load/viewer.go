@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/client"
@@ -30,8 +31,20 @@ type viewer struct {
 	cohortIndex int
 	cohort      *scenario.Cohort
 	// node is the edge node that the viewer asks where to join.
-	node      int
-	bandwidth int
+	node int
+	// bandwidth is the estimate at the end of the latest session.
+	bandwidth atomic.Int64
+}
+
+// sessionPlan has all that a generator needs to run a session.
+type sessionPlan struct {
+	scenario.Session
+	ID                uint64
+	CohortIndex, Site int
+	// Nodes are the edge nodes that the viewer tries, in order.
+	Nodes            []int
+	Bandwidth        []scenario.BandwidthStep
+	InitialBandwidth int
 }
 
 // A session's identifier reads, in decimal, as its cohort (from 1), its viewer and its number.
@@ -50,68 +63,93 @@ func (g *Generator) runCohort(ctx context.Context, cohortIndex int) {
 		}
 		v := viewer{Viewer: audience.NewViewer(index), cohortIndex: cohortIndex, cohort: &g.Scenario.Viewers[cohortIndex]}
 		v.id = uint64((cohortIndex+1)*viewersPerCohort+index) * sessionsPerViewer
-		home := g.siteNodes[v.Site][v.Random.IntN(len(g.siteNodes[v.Site]))]
-		isInShard := func(node int) bool { return g.Shard.contains(index, g.nodes[node].Site, g.nodes[node].Name) }
-		if !isInShard(home) && g.owners[v.Site] == nil {
+		v.node = g.siteNodes[v.Site][v.Random.IntN(len(g.siteNodes[v.Site]))]
+		if !g.Shard.contains(index, g.nodes[v.node].Site, g.nodes[v.node].Name) {
 			continue
 		}
-		if !g.sleepUntil(ctx, v.Arrival) {
+		if !g.sleepUntil(ctx, v.Arrival-g.getLeadTime()) {
 			return
 		}
-		if isInShard(home) {
-			g.viewerCount.Add(1)
-		}
-		viewers.Go(func() {
-			for _, session := range v.ListSessions() {
-				if v.node = g.owners.selectNode(v.Site, home, session); isInShard(v.node) && g.sleepUntil(ctx, session.Start) {
-					g.runSession(ctx, &v, session)
-				}
-				v.id++
-			}
-		})
+		g.viewerCount.Add(1)
+		viewers.Go(func() { g.runViewer(ctx, &v) })
 	}
 }
 
-// listEdgeURLs returns what a directory would give the viewer: the node first, then
-// one in each of two other sites, the region's first.
-func (g *Generator) listEdgeURLs(v *viewer, first int) []string {
+// getLeadTime returns how long before its start a session is planned.
+func (g *Generator) getLeadTime() time.Duration {
+	if g.Shard.HandoverPort != 0 {
+		return handoverLeadTime
+	}
+	return 0
+}
+
+func (g *Generator) runViewer(ctx context.Context, v *viewer) {
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	for _, session := range v.ListSessions() {
+		if !g.sleepUntil(ctx, session.Start-g.getLeadTime()) {
+			return
+		}
+		plan := &sessionPlan{
+			Session: session, ID: v.id, CohortIndex: v.cohortIndex, Site: v.Site, InitialBandwidth: int(v.bandwidth.Load()),
+			Bandwidth: v.cohort.Network.DrawBandwidth(v.Random, session.Start, session.End, session.Events),
+			Nodes:     g.listEdgeNodes(v, g.findFirstNode(ctx, v, g.channels[session.Channel].ID)),
+		}
+		if v.id++; g.Shard.HandoverPort == 0 {
+			v.bandwidth.Store(int64(g.runSession(ctx, plan)))
+		} else {
+			sessions.Go(func() { v.bandwidth.Store(int64(g.dispatchSession(ctx, plan))) })
+		}
+	}
+}
+
+// listEdgeNodes returns what /edges would give the viewer: the node first, then one in each of
+// two other sites, the region's first. Sessions differ in those, so a lost site's joins spread.
+func (g *Generator) listEdgeNodes(v *viewer, first int) []int {
 	sites, nodes := g.Scenario.Topology.Sites, []int{first}
 	for _, isSameRegion := range []bool{true, false} {
-		for offset := 1; offset < len(sites) && len(nodes) < 3 && !v.cohort.SingleSite; offset++ {
-			if site := (v.Site + offset) % len(sites); sites[site].Region == sites[v.Site].Region == isSameRegion {
-				nodes = append(nodes, g.siteNodes[site][v.Random.IntN(len(g.siteNodes[site]))])
+		var others []int
+		for site := range sites {
+			if site != v.Site && sites[site].Region == sites[v.Site].Region == isSameRegion && !v.cohort.SingleSite {
+				others = append(others, site)
 			}
 		}
-	}
-	urls := make([]string, len(nodes))
-	for index, node := range nodes {
-		if urls[index] = g.nodes[node].HTTPURL; v.cohort.TLS {
-			urls[index] = g.nodes[node].HTTPSURL
+		rotation := int(v.id/sessionsPerViewer + v.id%sessionsPerViewer)
+		for offset := range min(len(others), 3-len(nodes)) {
+			siteNodes := g.siteNodes[others[(rotation+offset)%len(others)]]
+			nodes = append(nodes, siteNodes[v.Random.IntN(len(siteNodes))])
 		}
 	}
-	return urls
+	return nodes
 }
 
-func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.Session) {
-	described := &history.Session{
-		Cohort: v.cohortIndex, Site: v.Site, Popularity: session.Popularity, Planned: session.Start,
-		Bandwidth: v.cohort.Network.DrawBandwidth(v.Random, session.Start, session.End, session.Events),
+// runSession waits for the start of plan, and returns the viewer's estimate of its bandwidth at the end.
+func (g *Generator) runSession(ctx context.Context, plan *sessionPlan) (bandwidth int) {
+	if !g.sleepUntil(ctx, plan.Start) {
+		return 0
 	}
+	session, cohort := plan.Session, &g.Scenario.Viewers[plan.CohortIndex]
+	described := &history.Session{Cohort: plan.CohortIndex, Site: plan.Site, Popularity: session.Popularity, Planned: session.Start, Bandwidth: plan.Bandwidth}
 	for _, event := range session.Events {
 		if event.Action == scenario.ViewerReconnect {
 			described.Reconnects = append(described.Reconnects, event.At)
 		}
 	}
-	dial, stopLastMile := g.newViewerDialer(v, session, described.Bandwidth)
+	dial, stopLastMile := g.newViewerDialer(plan)
 	defer stopLastMile()
-	edgeURLs := g.listEdgeURLs(v, g.findFirstNode(ctx, v, g.channels[session.Channel].ID))
-	trace := g.newSessionTrace(v, session.Channel)
-	options := client.ViewerOptions{
-		EdgeURLs: edgeURLs, Channel: trace.channel.ID, Protocol: protocols[v.cohort.Protocol], Dial: dial,
-		TLSConfig: g.tlsConfig, AcceptSteering: v.cohort.AcceptSteering, Trace: trace.getCallbacks(),
-		MaxBitrate: int(1000 * v.cohort.MaxKbps), MinDelay: v.cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
+	edgeURLs := make([]string, len(plan.Nodes))
+	for index, node := range plan.Nodes {
+		if edgeURLs[index] = g.nodes[node].HTTPURL; cohort.TLS {
+			edgeURLs[index] = g.nodes[node].HTTPSURL
+		}
 	}
-	if v.cohort.WholeParts {
+	trace := g.newSessionTrace(plan)
+	options := client.ViewerOptions{
+		EdgeURLs: edgeURLs, Channel: trace.channel.ID, Protocol: protocols[cohort.Protocol], Dial: dial,
+		TLSConfig: g.tlsConfig, AcceptSteering: cohort.AcceptSteering, Trace: trace.getCallbacks(), InitialBandwidth: plan.InitialBandwidth,
+		MaxBitrate: int(1000 * cohort.MaxKbps), MinDelay: cohort.MinDelay, DisableAudioClock: slices.Contains(g.Scenario.DisabledSafeguards, AudioClockSafeguard),
+	}
+	if cohort.WholeParts {
 		options.Trace.OnChunk = nil
 	}
 	viewing, cancel := context.WithDeadline(ctx, g.start.Add(session.End))
@@ -121,7 +159,7 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 	leave := history.Event{Kind: history.KindLeave, Time: max(session.End, trace.joined)}
 	for {
 		joinTime := g.readClock()
-		if err := g.watchShow(viewing, v, options, described.Reconnects); err != nil {
+		if err := g.watchShow(viewing, &options, described.Reconnects); err != nil {
 			leave.Text = err.Error()
 			break
 		}
@@ -138,12 +176,13 @@ func (g *Generator) runSession(ctx context.Context, v *viewer, session scenario.
 		leave.Time = g.readClock()
 	}
 	trace.emit(leave)
+	return options.InitialBandwidth
 }
 
-// watchShow plays until ctx is done or the show ends. It closes the viewer's connections at the times in reconnects.
-func (g *Generator) watchShow(ctx context.Context, v *viewer, options client.ViewerOptions, reconnects []time.Duration) error {
-	options.InitialBandwidth = v.bandwidth
-	player, err := client.NewViewer(options)
+// watchShow plays until ctx is done or the show ends. It closes the viewer's connections at the times in
+// reconnects, and leaves its estimate of the bandwidth in options.
+func (g *Generator) watchShow(ctx context.Context, options *client.ViewerOptions, reconnects []time.Duration) error {
+	player, err := client.NewViewer(*options)
 	if err != nil {
 		g.invalidate("create a viewer: %v", err)
 		return err
@@ -152,7 +191,7 @@ func (g *Generator) watchShow(ctx context.Context, v *viewer, options client.Vie
 		defer time.AfterFunc(at-g.readClock(), player.Reconnect).Stop()
 	}
 	err = player.Run(ctx)
-	v.bandwidth = player.Status().Bandwidth
+	options.InitialBandwidth = player.Status().Bandwidth
 	return err
 }
 
