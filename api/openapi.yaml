@@ -194,6 +194,18 @@ paths:
               schema: {type: string, enum: ["true"]}
           content: {video/iso.segment: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{id}/shows:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: List the channel's shows, newest first, with their replays and audience figures
+      description: The list has every show that was saved before the request. If too few replicas answer, the status is 503.
+      responses:
+        "200":
+          description: The shows.
+          content:
+            application/json:
+              schema: {type: object, required: [shows], properties: {shows: {type: array, items: {$ref: "#/components/schemas/ListedShow"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/recording.mp4:
     parameters: &recordingParameters
       - $ref: "#/components/parameters/id"
@@ -446,6 +458,42 @@ components:
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"}
     Subject: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~@:+-]{0,63}$", description: Names a viewer.}
+    ListedShow:
+      type: object
+      additionalProperties: false
+      required: [id, start, end, replay_url, watch_url, archive, peak_viewers, viewing_seconds, delay_ms, first_frame_ms, rung_shares]
+      properties:
+        id: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {type: string, nullable: true, format: date-time, description: The end of the last frame. It is null while the show runs.}
+        replay_url:
+          type: string
+          nullable: true
+          description: >-
+            An HLS playlist whose path every edge serves. A private channel needs `?token=`.
+            It is null once the show has expired without an archive.
+        watch_url: {type: string, nullable: true, description: The watch page for the replay.}
+        archive:
+          type: object
+          nullable: true
+          required: [url, complete, gap_count]
+          properties:
+            url: {type: string, description: "The file:// or s3:// URL of the playlist."}
+            complete: {type: boolean, description: The show has ended and the archive has all of it.}
+            gap_count: {type: integer, description: The number of gaps that show.json lists.}
+        peak_viewers: {type: integer}
+        viewing_seconds: {type: integer, description: The time of all live viewers together.}
+        delay_ms: &quantiles
+          type: object
+          nullable: true
+          description: From the players' reports, or null without one. A value is at most 5% too high.
+          required: [p50, p99]
+          properties: {p50: {type: integer}, p99: {type: integer}}
+        first_frame_ms: *quantiles
+        rung_shares:
+          type: object
+          description: The share of viewing_seconds on v0 to v4, audio_only and hold.
+          additionalProperties: {type: number}
     Names: {type: array, items: {type: string}}
     Time: {type: string, format: date-time}
     Track: {type: string, enum: [audio, v0, v1, v2, v3, v4], description: v0 is the top rendition.}

@@ -16,6 +16,9 @@ import (
 type playbackReporter struct {
 	// interval is 0 if the edge asks for no reports.
 	interval, dueTime time.Duration
+	// joinTime follows any wait for a show. startDelay runs from then until playout starts, and the first report has it.
+	joinTime, startDelay time.Duration
+	hasReported          bool
 	// conn is idle between reports. Reports never take a connection that media could use.
 	conn *httpconn.Conn
 }
@@ -30,12 +33,18 @@ func (r *playbackReporter) scheduleFirst(now time.Duration, schedule push.Report
 // startReport sends a report if one is due.
 func (v *Viewer) startReport(now time.Duration, edgeURL string) {
 	reporter := &v.reporter
+	if reporter.startDelay == 0 && v.buffer.HasStarted() {
+		reporter.startDelay = max(now-reporter.joinTime, time.Millisecond)
+	}
 	if reporter.interval <= 0 || now < reporter.dueTime || !v.buffer.HasStarted() {
 		return
 	}
 	cmcd := fmt.Sprintf("%s=%s,ltc=%d", plan.RungKey, Rung(v.buffer.Rung()), v.buffer.Delay().Milliseconds())
+	if !reporter.hasReported {
+		cmcd += fmt.Sprintf(",msd=%d", reporter.startDelay.Milliseconds())
+	}
 	conn := reporter.conn
-	reporter.dueTime, reporter.conn = now+reporter.interval, nil
+	reporter.dueTime, reporter.conn, reporter.hasReported = now+reporter.interval, nil, true
 	v.goroutines.Go(func() {
 		schedule, conn := v.requester.sendReport(v.ctx, conn, edgeURL, cmcd)
 		if conn == nil {

@@ -65,6 +65,9 @@ func (v *Viewer) start(ctx context.Context) error {
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
 	v.checkTime, v.route.acceptTime, v.route.audioEdgeURL = now, now, session.Edge.URL
+	if !session.waitTime.IsZero() {
+		v.reporter.joinTime = now - session.roundTrip
+	}
 	v.reporter.scheduleFirst(now, session.ReportSchedule)
 	v.setStartPosition(now, session.Position)
 	v.applySession(now, &session.Session)

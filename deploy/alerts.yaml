@@ -78,3 +78,16 @@ groups:
         expr: increase(livedge_webhooks_total{result="discarded"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} gave up on webhook notifications."}
+      - alert: LivedgeArchiveBehind
+        expr: livedge_archive_lag_seconds > 600
+        labels: {severity: critical}
+        annotations: {summary: "The archive lacks media of {{ $labels.instance }} that is over 10 minutes old. Nothing expires there until its disk is 85% full."}
+      - alert: LivedgeArchiveFailing
+        expr: rate(livedge_archive_failures_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot archive shows. Its log has the cause."}
+      - alert: LivedgeArchiveHasGaps
+        expr: increase(livedge_archive_expired_segments_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Media expired on {{ $labels.instance }} before it was archived."}

@@ -33,6 +33,9 @@ playback_key_file: playback-key
 retention: 1h
 # Limits the part log, such as 500GB or 2TiB. 0 means the size of the file system.
 max_disk_bytes: 0
+# Copies every show to file:///DIRECTORY or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. Set it on
+# every node except edges. Regional nodes need AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+archive: ""
 # How long a show holds for a host that has disconnected.
 reconnect_window: 30s
 # The age that live media never exceeds: its URL answers 410 from 250 ms earlier. At least 6s.

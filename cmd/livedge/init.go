@@ -36,7 +36,7 @@ there. A deleted copy is restored from the others.`,
 				return err
 			}
 			deployment, err := provision.Write(provision.Options{
-				Directory: outputDirectory, Nodes: nodes, RoundTrips: layout.RoundTrips,
+				Directory: outputDirectory, Nodes: nodes, RoundTrips: layout.RoundTrips, Archive: layout.Archive,
 				SeparateMachines: true, ExposeAdmin: exposeAdmin,
 			})
 			if err != nil {

@@ -59,6 +59,7 @@ that ends is not restarted.`,
 	command.Flags().StringVar(&topologyFile, "topology", "", "topology file (default 3 regions and 6 edge sites)")
 	command.Flags().StringVar(&options.StateDirectory, "state-dir", "", "directory for data, logs and cluster.json, kept for the next start (default a temporary one)")
 	command.Flags().IntVar(&options.HostCount, "hosts", 0, "number of hosts that livedge bench --cluster will run, if over 500; it sizes the link emulator")
+	command.Flags().StringVar(&options.Archive, "archive", "", "file:///DIRECTORY or s3://BUCKET/PREFIX to which every show is copied, kept for the next start")
 	command.Flags().BoolVar(&noDemo, "no-demo", false, "start no synthetic channels or viewers")
 	rootCommand.AddCommand(command)
 }

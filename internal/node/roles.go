@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/relay"
 	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/shows"
 )
 
 func (n *node) addRoleServices() error {
@@ -93,6 +94,10 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
+	catalogs, err := shows.New(n.env, replicas)
+	if err != nil {
+		return err
+	}
 	plans.AddSource(hosts.FillReport)
 	plans.AddSource(replicas.FillReport)
 	n.admin.describeWork = func() health.Work {
@@ -100,8 +105,8 @@ func (n *node) addRegionalServices() error {
 		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions()
 		return work
 	}
-	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run), sources...)
-	n.drainSteps = append(n.drainSteps, replicas.AnnounceHandovers, replicas.HandOverAll, replicas.LeaveRecoverySnapshots, relays.Drain)
+	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run, catalogs.Run), sources...)
+	n.drainSteps = append(n.drainSteps, replicas.AnnounceHandovers, replicas.HandOverAll, replicas.LeaveRecoverySnapshots, relays.Drain, catalogs.Drain)
 	return n.addAPI()
 }
 

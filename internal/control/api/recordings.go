@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
 
@@ -40,13 +41,21 @@ func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection re
 	return selection, err
 }
 
+// openStore returns the saved media of channel for one request.
+func (s *Server) openStore(channel *cluster.Channel) recording.Store {
+	if s.env.Config.Archive == "" {
+		return s.parts
+	}
+	return shows.NewArchiveReader(s.env, channel, s.parts)
+}
+
 // exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
 func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export) error) error {
 	selection, err := readRecordingRange(r, channel)
 	if err != nil {
 		return err
 	}
-	err = s.recordings.Run(func(store recording.Store) error {
+	err = s.recordings.Run(s.openStore(channel), func(store recording.Store) error {
 		export, err := recording.Plan(r.Context(), store, selection)
 		if err != nil {
 			return err

@@ -40,7 +40,7 @@ type Server struct {
 // New binds the node's APIURL.
 func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
 	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
-	s.recordings = recording.NewLimiter(s.parts)
+	s.recordings = recording.NewLimiter()
 	var err error
 	if s.apiTokens, err = auth.LoadAPITokens(env.Config.APITokenFile); err != nil {
 		return nil, fmt.Errorf("api_token_file: %w", err)
@@ -83,10 +83,11 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 	routes := map[auth.Scope]map[string]httpjson.HandlerFunc{
 		auth.ScopeRead: {
-			"GET /v1/channels":           s.listChannels,
-			"GET /v1/channels/{id}":      s.requireCurrentDirectory(s.getChannel),
-			"GET /v1/channels/{id}/show": s.getShow,
-			"GET /v1/nodes":              s.listNodes,
+			"GET /v1/channels":            s.listChannels,
+			"GET /v1/channels/{id}":       s.requireCurrentDirectory(s.getChannel),
+			"GET /v1/channels/{id}/show":  s.getShow,
+			"GET /v1/channels/{id}/shows": s.listShows,
+			"GET /v1/nodes":               s.listNodes,
 		},
 		auth.ScopeChannels: {
 			"POST /v1/channels":                   s.createChannel,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/storage/archive"
 )
 
 // Node is the content of a node's configuration file. Relative paths are
@@ -42,6 +43,9 @@ type Node struct {
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// MaxDiskBytes limits the part log. Zero means the file system's size.
 	MaxDiskBytes int64 `yaml:"max_disk_bytes,omitempty" unit:"bytes"`
+	// Archive is the file:// or s3:// URL to which regional nodes copy every show, or empty.
+	// Other nodes that serve the API need only know whether it is set.
+	Archive string `yaml:"archive,omitempty"`
 	// ReconnectWindow is how long a show holds for a host that has disconnected.
 	ReconnectWindow time.Duration `yaml:"reconnect_window,omitempty"`
 	// MaxContentAge is the age at which live URLs answer 410.
@@ -105,6 +109,11 @@ func (n Node) validate() error {
 		return fmt.Errorf("max_content_age %s must be at least %s", n.MaxContentAge, minimumAge)
 	case n.MaxDiskBytes < 0:
 		return fmt.Errorf("max_disk_bytes %d must not be negative", n.MaxDiskBytes)
+	}
+	if n.Archive != "" {
+		if err := archive.ValidateURL(n.Archive); err != nil {
+			return err
+		}
 	}
 	if err := ValidateSafeguards(n.Testing.DisabledSafeguards); err != nil {
 		return fmt.Errorf("testing.disabled_safeguards: %w", err)

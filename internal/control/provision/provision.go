@@ -43,6 +43,8 @@ type Options struct {
 	// Nodes must each have a Host.
 	Nodes      []topology.Node
 	RoundTrips []cluster.RoundTrip
+	// Archive is config.Node.Archive for every node that serves the API.
+	Archive string
 	// AssignPort defaults to the ports of real machines.
 	AssignPort PortAssigner
 	// SeparateMachines copies the shared files into each node's directory, so that
@@ -173,7 +175,7 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 	}
 	shared := map[string]*string{MembersFile: &settings.MembersFile, CAFile: &settings.CAFile, PlaybackKeyFile: &settings.PlaybackKeyFile}
 	if node.APIURL != "" {
-		shared[APITokenFile] = &settings.APITokenFile
+		shared[APITokenFile], settings.Archive = &settings.APITokenFile, options.Archive
 	}
 	for name, path := range shared {
 		*path = filepath.Join("..", "..", name)

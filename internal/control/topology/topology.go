@@ -14,6 +14,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/storage/archive"
 )
 
 const (
@@ -34,6 +35,8 @@ type Topology struct {
 	// RegistryNodes is the number of voters, one in each of the first regions.
 	// The default is 5, or 3 with fewer than 5 regions. It removes no existing voter.
 	RegistryNodes int `json:"registry_nodes,omitempty"`
+	// Archive is the file:// or s3:// URL to which every show is copied, or empty.
+	Archive string `json:"archive,omitempty"`
 
 	hasDefaultRegistryNodes bool
 }
@@ -118,6 +121,11 @@ func (t *Topology) Normalize() error {
 		t.RegistryNodes, t.hasDefaultRegistryNodes = minRegionCount, true
 		if len(t.Regions) >= maxRegistryCount {
 			t.RegistryNodes = maxRegistryCount
+		}
+	}
+	if t.Archive != "" {
+		if err := archive.ValidateURL(t.Archive); err != nil {
+			return err
 		}
 	}
 	return t.validate()

@@ -65,6 +65,7 @@ type requestState struct {
 	continuity    continuity
 	reload        reloadPosition
 	playerReport  plan.PlayerReport
+	startDelay    time.Duration
 	eventRange    eventRange
 	// eventsFrom is hls.EventsFromParameter.
 	eventsFrom uint64
@@ -103,6 +104,8 @@ func (e *exchange) startRequest(request *httpserver.Request) {
 		e.failure = failureMethod
 	case !isClockConfirmed && (isLive || string(request.Path) == timePath):
 		e.failure = failureUnconfirmedClock
+	case isLive && bytes.HasSuffix(livePath, thumbnailSuffix):
+		e.respond = e.service.replays.newThumbnailResponder(request, livePath)
 	case isLive:
 		if e.failure = e.startLive(request, parseRoute(livePath)); e.failure == failureUnknownChannel {
 			e.deferred = request.Clone()

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -37,6 +38,9 @@ func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Out
 		}
 		body, _ := json.Marshal(list) // It has only strings.
 		return func(output *httpserver.Output) { respond(output, http.StatusOK, typeJSON, body) }
+	}
+	if bytes.HasPrefix(request.Path, []byte(replayPrefix)) {
+		return s.replays.newResponder(request)
 	}
 	return s.assets.newResponder(request)
 }

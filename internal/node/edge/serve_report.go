@@ -22,11 +22,13 @@ func (e *exchange) startReport(request *httpserver.Request) *failure {
 	if e.playerReport, isValid = plan.ParsePlayerReport([]byte(values.Get("CMCD"))); !isValid {
 		return failureInvalidReport
 	}
+	e.startDelay = parseStartDelay([]byte(values.Get("CMCD")))
 	return nil
 }
 
 // sendReportSchedule records the report, now that the request is authorized.
 func (e *exchange) sendReportSchedule(output *httpserver.Output) {
 	e.channel.usage.playback.addReport(e.playerReport)
+	e.service.audience.addStartDelay(e.channel.id, e.startDelay)
 	e.sendJSON(output, e.service.getReportSchedule())
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/player"
@@ -78,6 +79,8 @@ type Service struct {
 	metrics      *metrics
 	admission    *admitter
 	assets       assets
+	replays      *replayServer
+	audience     audienceReporter
 	cookies      *cookieTable
 	// takePeriodicViewerSample runs every viewerSampleInterval.
 	takePeriodicViewerSample func(now time.Time)
@@ -179,7 +182,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 	s.health.Store(&health{})
 	s.viewerSample.Store(&nodeViewerSample{})
 	s.lastEntryTime.Store(s.now().UnixNano())
-	s.admission = newAdmitter(s)
+	s.admission, s.replays, s.audience.AudienceRelay = newAdmitter(s), newReplayServer(s), shows.NewAudienceRelay(env)
 	plans.AddSource(s.fillReport)
 	env.Ready("edge", s.checkReadiness)
 	return s, nil
@@ -189,6 +192,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.admission.run(ctx); return nil })
+	group.Go(func() error { s.audience.Run(ctx); return nil })
 	group.Go(func() error { return s.serve(ctx) })
 	return group.Wait()
 }

@@ -108,6 +108,8 @@ func (s *Service) takeViewerSample(now time.Time) {
 	result.hlsViewers = hlsViewers.sum()
 	result.turnover, result.time = s.measureTurnover(result.hlsViewers), now
 	s.viewerSample.Store(result)
+	s.audience.addViewerSample(result, s.getReportSchedule())
+	s.replays.cache.RemoveExpired()
 	s.recentJoins.Add(-int64(result.joinCount))
 	s.metrics.channels.Set(float64(len(result.channels)))
 	for track := media.TrackAudio; int(track) < media.TrackCount; track++ {

@@ -27,7 +27,7 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
 				continue
 			}
-			for record, err := range r.scanGeneration(ctx, channel, &set, from, to) {
+			for record, err := range r.scanGeneration(ctx, channel, &set, 0, from, to) {
 				if err != nil {
 					yield(nil, err)
 					return
@@ -41,15 +41,15 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 	}
 }
 
-// scanGeneration iterates over at least the records of set that overlap [from, to).
-func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+// scanGeneration iterates over at least the records of set from minIndex on that overlap [from, to).
+func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, minIndex uint64, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		span, err := r.findRange(ctx, channel, set, from)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		for key := (media.PartKey{Channel: channel.ID, Index: span.First}); key.Index < span.Next; {
+		for key := (media.PartKey{Channel: channel.ID, Index: max(span.First, minIndex)}); key.Index < span.Next; {
 			payloads, err := r.readSlots(ctx, key, span.Next-key.Index)
 			if errors.Is(err, ErrRemoved) {
 				key.Index = r.findFirstRetained(ctx, key, span.Next)

@@ -72,6 +72,8 @@ type Service struct {
 	observers  []Observer
 	visitor    entryVisitor
 	saveFrames FrameSaver
+	// getExpiryHold is the argument of SetExpiryHold, or nil.
+	getExpiryHold func() (from time.Time, isHeld bool)
 	// demands has the tracks of each channel that an observer needs as chunks, if any. Only dispatchEvents uses it.
 	demands map[string]media.TrackSet
 	// getLag returns the event-loop lag of any node, also of this one.
@@ -261,7 +263,11 @@ func (s *Service) expire(ctx context.Context) {
 		return
 	}
 	clusterTime, retention := s.env.Transport.Now(), s.env.Config.Retention
-	cutoff := s.store.AdvanceCutoff(clusterTime)
+	cutoff, isHeld := s.limitCutoff(s.store.AdvanceCutoff(clusterTime))
+	if isHeld {
+		// No part expires by its age either.
+		retention = math.MaxInt64 / 2
+	}
 	s.lock()
 	s.cutoff = cutoff
 	s.machine.Expire(cutoff)

@@ -48,8 +48,11 @@ func Append(path string, value any) error {
 }
 
 // WriteBytes replaces the file at path with content, atomically, and flushes the rename.
-func WriteBytes(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600); err != nil {
+func WriteBytes(path string, content []byte) error { return WriteBytesWithMode(path, content, 0o600) }
+
+// WriteBytesWithMode is WriteBytes for a file that has the permissions of mode.
+func WriteBytesWithMode(path string, content []byte, mode os.FileMode) error {
+	if err := renameio.WriteFile(path, content, mode); err != nil {
 		return err
 	}
 	directory, err := os.Open(filepath.Dir(path))

@@ -7,11 +7,25 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 )
 
-// Poster delivers the notifications of a node that has no Outbox.
+// Poster delivers the notifications that are not in an Outbox.
 type Poster struct{ sender *sender }
 
 // NewPoster registers the node's webhook metrics.
 func NewPoster(env *service.Environment) *Poster { return &Poster{newSender(env)} }
+
+// TryDelivery makes one attempt to post notification. It returns false if that must be repeated, which ends at maxAge.
+func (p *Poster) TryDelivery(ctx context.Context, notification Notification, maxAge time.Duration) (isSettled bool) {
+	target, isKnown := p.sender.findTarget(ctx)
+	if target.URL == "" {
+		return isKnown
+	}
+	failure := p.sender.post(ctx, target, notification)
+	if failure != "" && ctx.Err() == nil && p.sender.env.Transport.Now().Sub(notification.Time) > maxAge {
+		p.sender.discard(notification, failure)
+		return true
+	}
+	return failure == ""
+}
 
 // Deliver posts notification until the receiver accepts it, it is older than MaxAge, or ctx ends.
 func (p *Poster) Deliver(ctx context.Context, notification Notification) {

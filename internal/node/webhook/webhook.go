@@ -44,7 +44,7 @@ type Target struct {
 
 // Notification is the body of a request.
 type Notification struct {
-	// Type is channel.live, channel.reconnecting, channel.degraded, channel.ended or channel.unavailable.
+	// Type is channel.live, channel.reconnecting, channel.degraded, channel.ended, channel.unavailable or show.archived.
 	Type    string    `json:"type"`
 	Channel string    `json:"channel"`
 	Time    time.Time `json:"time"`
@@ -52,6 +52,10 @@ type Notification struct {
 	PartIndex uint64 `json:"part_index"`
 	// Cause is set for channel.degraded.
 	Cause string `json:"cause,omitempty"`
+	// ShowID, ArchiveURL and GapCount are set for show.archived.
+	ShowID     string `json:"show_id,omitempty"`
+	ArchiveURL string `json:"archive_url,omitempty"`
+	GapCount   *int   `json:"gap_count,omitempty"`
 	// CauseTime, in Unix microseconds, distinguishes the changes that a restore gives one
 	// PartIndex. It is the same on every node, is not in the body, and is 0 from earlier releases.
 	CauseTime int64 `json:"cause_time,omitempty"`
@@ -82,7 +86,10 @@ func newSender(env *service.Environment) *sender {
 			Name: "livedge_webhooks_total", Help: "Webhook attempts and discarded notifications, by result.",
 		}, []string{"result"}),
 	}
-	env.Metrics.MustRegister(s.results)
+	// A node's Outbox and Poster share the metric.
+	if registered, exists := errors.AsType[prometheus.AlreadyRegisteredError](env.Metrics.Register(s.results)); exists {
+		s.results = registered.ExistingCollector.(*prometheus.CounterVec)
+	}
 	s.results.WithLabelValues("discarded") // An alert on its increase needs the initial 0.
 	return s
 }

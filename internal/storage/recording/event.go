@@ -44,7 +44,8 @@ type eventCopy struct {
 	time  time.Time
 }
 
-func getEventTime(entry *media.IndexEntry, event media.Event) time.Time {
+// GetEventTime returns the program time of event, which is in entry.
+func GetEventTime(entry *media.IndexEntry, event media.Event) time.Time {
 	return entry.CaptureTime.Add(event.Time - entry.Start)
 }
 
@@ -54,7 +55,7 @@ func (s *indexSummary) addEvents(entry *media.IndexEntry) {
 		if events.recent == nil {
 			events.recent, events.isReplaced = map[string]eventCopy{}, map[eventKey]bool{}
 		}
-		eventTime := getEventTime(entry, event)
+		eventTime := GetEventTime(entry, event)
 		if eventTime.Sub(events.prunedAt).Abs() > eventIDLifetime {
 			maps.DeleteFunc(events.recent, func(_ string, earlier eventCopy) bool { return eventTime.Sub(earlier.time) > eventIDLifetime })
 			events.prunedAt = eventTime
@@ -80,7 +81,7 @@ func (s *indexSummary) scanEvents(ctx context.Context) iter.Seq2[*timedEvent, er
 				return
 			}
 			for _, event := range record.Entry.Events {
-				eventTime := getEventTime(&record.Entry, event)
+				eventTime := GetEventTime(&record.Entry, event)
 				isExported := !eventTime.Before(s.startTime) && s.isBeforeEnd(eventTime) && !s.events.isReplaced[eventKey{record.Entry.Index, event.ID}]
 				if isExported && !yield(&timedEvent{event, &record.Entry, eventTime}, nil) {
 					return

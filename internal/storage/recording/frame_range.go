@@ -23,24 +23,96 @@ func compareKeys(a, b frameKey) int {
 	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.session, b.session), cmp.Compare(a.number, b.number))
 }
 
-// frameRange is consecutive frames of one track that an entry names, in a part or in a backlog record.
-type frameRange struct {
+// Run is consecutive frames of one track that an entry names, in a part or in a backlog record.
+type Run struct {
 	media.BacklogRange
-	key    frameKey
-	record *media.IndexRecord
+	Record    *media.IndexRecord
+	IsBacklog bool
 	// state is nil for an entry of an earlier release.
-	state     *media.OriginState
-	isBacklog bool
+	state *media.OriginState
 }
 
-func (r *frameRange) getCaptureTime(decodeTime time.Duration) time.Time {
+// ListRuns returns the frames that record names. It omits the late frames of an earlier release, which has no names for them.
+func ListRuns(record *media.IndexRecord) (runs []Run, _ error) {
+	if legacy.IsLegacy(record) {
+		for track := media.TrackAudio; int(track) < media.TrackCount; track++ {
+			if frames := legacy.DescribePart(record, track); frames.Count > 0 {
+				frames.Discontinuity = uint32(record.Entry.DiscontinuitySequence)
+				runs = append(runs, Run{BacklogRange: frames, Record: record})
+			}
+		}
+		return runs, nil
+	}
+	state, err := record.DecodeOriginState()
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range state.Parts {
+		if trackEntry, _ := record.Entry.FindTrack(part.Track); len(part.DecodeTimes) > 0 {
+			runs = append(runs, Run{Record: record, state: state, BacklogRange: media.BacklogRange{
+				Session: state.Session, Track: part.Track, First: part.First, Count: len(part.DecodeTimes), Discontinuity: state.Discontinuity,
+				FirstDecodeTime: part.DecodeTimes[0], LastDecodeTime: part.DecodeTimes[len(part.DecodeTimes)-1],
+				CaptureOffset: part.CaptureOffset, InitVersion: trackEntry.InitVersion,
+			}})
+		}
+	}
+	for _, frames := range state.Backlog {
+		runs = append(runs, Run{BacklogRange: frames, Record: record, IsBacklog: true, state: state})
+	}
+	return runs, nil
+}
+
+func (r *Run) getCaptureTime(decodeTime time.Duration) time.Time {
 	return media.GetSessionStart(r.Session).Add(decodeTime + r.CaptureOffset)
+}
+
+// GetStartTime returns the capture time of the first frame.
+func (r *Run) GetStartTime() time.Time { return r.getCaptureTime(r.FirstDecodeTime) }
+
+// GetSlot returns the key of the slot that has the frames, which for on-time audio is that of the record.
+func (r *Run) GetSlot(channel string) media.PartKey {
+	key := media.PartKey{Channel: channel, Track: r.Track, Index: r.Record.Entry.Index}
+	if r.IsBacklog {
+		key.Track = media.GetBacklogTrack(r.Track)
+	} else if r.Track == media.TrackAudio {
+		key.Track = media.TrackIndex
+	}
+	return key
+}
+
+// Read returns the frames, or none if their slot is empty. config is that of InitVersion, if it is known.
+func (r *Run) Read(ctx context.Context, store source.PartReader, channel string, config media.TrackConfig) (frames []media.SourceFrame, run *source.Run, err error) {
+	entry, key := &r.Record.Entry, r.GetSlot(channel)
+	run = &source.Run{Session: r.Session, Config: config, Entry: entry, IsBacklog: r.IsBacklog, IsLegacy: r.state == nil}
+	if key.Track == media.TrackIndex {
+		run.Part = source.Part{Payload: r.Record.Audio, IsSaved: true}
+	} else if run.Part, err = source.ReadPart(ctx, store, key); err != nil || run.Part.Payload == nil {
+		return nil, run, err
+	}
+	switch trackEntry, _ := entry.FindTrack(r.Track); {
+	case r.IsBacklog:
+		frames, run.Config, err = findBacklogRun(run.Part.Payload, r.BacklogRange)
+	case run.IsLegacy:
+		frames, err = legacy.RestoreFrames(r.Record, r.Track, run)
+	default:
+		frames, err = r.state.RestoreFrames(trackEntry, run.Part.Payload)
+	}
+	if err != nil {
+		return nil, run, fmt.Errorf("decode part %s: %w", key, err)
+	}
+	return frames, run, nil
+}
+
+// frameRange is a Run in the order of an export.
+type frameRange struct {
+	Run
+	key frameKey
 }
 
 // findStart returns the capture time of the first frame, which for a part is that of any track of its entry. A range thus ends with a whole entry.
 func (r *frameRange) findStart() time.Time {
-	start := r.getCaptureTime(r.FirstDecodeTime)
-	if r.state == nil || r.isBacklog {
+	start := r.GetStartTime()
+	if r.state == nil || r.IsBacklog {
 		return start
 	}
 	for _, part := range r.state.Parts {
@@ -53,37 +125,22 @@ func (r *frameRange) findStart() time.Time {
 
 // listRanges returns the frames of track that record names, except those outside the scanned capture times.
 func (s *indexSummary) listRanges(record *media.IndexRecord, track media.Track) (ranges []*frameRange, _ error) {
-	addRange := func(frames media.BacklogRange, state *media.OriginState, isBacklog bool) {
-		added := &frameRange{BacklogRange: frames, record: record, state: state, isBacklog: isBacklog}
-		if frames.Track != track || frames.Count == 0 || added.getCaptureTime(frames.LastDecodeTime).Before(s.scanFrom) || !s.isBeforeEnd(added.findStart()) {
-			return
+	runs, err := ListRuns(record)
+	for _, run := range runs {
+		if run.Track != track || run.Count == 0 {
+			continue
 		}
-		if _, isKnown := s.eras[frames.Session]; !isKnown {
-			s.eras[frames.Session] = s.era
+		added := &frameRange{Run: run}
+		if added.getCaptureTime(run.LastDecodeTime).Before(s.scanFrom) || !s.isBeforeEnd(added.findStart()) {
+			continue
 		}
-		added.key = frameKey{s.eras[frames.Session], frames.Session, frames.First}
+		if _, isKnown := s.eras[run.Session]; !isKnown {
+			s.eras[run.Session] = s.era
+		}
+		added.key = frameKey{s.eras[run.Session], run.Session, run.First}
 		ranges = append(ranges, added)
 	}
-	if legacy.IsLegacy(record) {
-		addRange(legacy.DescribePart(record, track), nil, false)
-		return ranges, nil
-	}
-	state, err := record.DecodeOriginState()
-	if err != nil {
-		return nil, err
-	}
-	if part := state.FindPart(track); part != nil && len(part.DecodeTimes) > 0 {
-		trackEntry, _ := record.Entry.FindTrack(track)
-		addRange(media.BacklogRange{
-			Session: state.Session, Track: track, First: part.First, Count: len(part.DecodeTimes), Discontinuity: state.Discontinuity,
-			FirstDecodeTime: part.DecodeTimes[0], LastDecodeTime: part.DecodeTimes[len(part.DecodeTimes)-1],
-			CaptureOffset: part.CaptureOffset, InitVersion: trackEntry.InitVersion,
-		}, state, false)
-	}
-	for _, frames := range state.Backlog {
-		addRange(frames, state, true)
-	}
-	return ranges, nil
+	return ranges, err
 }
 
 // loadedRange is a frameRange that has been read. frames is empty if its slot is.
@@ -95,29 +152,8 @@ type loadedRange struct {
 
 // readRange is a read function for source.ReadAhead.
 func (s *indexSummary) readRange(ctx context.Context, named *frameRange) (_ loadedRange, size int, err error) {
-	entry := &named.record.Entry
-	run := &source.Run{Session: named.Session, Config: s.configsByVersion[named.InitVersion], Entry: entry, IsBacklog: named.isBacklog, IsLegacy: named.state == nil}
-	loaded, key := loadedRange{frameRange: named, run: run}, media.PartKey{Channel: s.selection.Channel, Track: named.Track, Index: entry.Index}
-	if named.isBacklog {
-		key.Track = media.GetBacklogTrack(named.Track)
-	}
-	if named.Track == media.TrackAudio && !named.isBacklog {
-		run.Part = source.Part{Payload: named.record.Audio, IsSaved: true}
-	} else if run.Part, err = source.ReadPart(ctx, s.store, key); err != nil || run.Part.Payload == nil {
-		return loaded, 0, err
-	}
-	switch trackEntry, _ := entry.FindTrack(named.Track); {
-	case named.isBacklog:
-		loaded.frames, run.Config, err = findBacklogRun(run.Part.Payload, named.BacklogRange)
-	case run.IsLegacy:
-		loaded.frames, err = legacy.RestoreFrames(named.record, named.Track, run)
-	default:
-		loaded.frames, err = named.state.RestoreFrames(trackEntry, run.Part.Payload)
-	}
-	if err != nil {
-		return loaded, 0, fmt.Errorf("decode part %s: %w", key, err)
-	}
-	return loaded, len(run.Part.Payload), nil
+	frames, run, err := named.Read(ctx, s.store, s.selection.Channel, s.configsByVersion[named.InitVersion])
+	return loadedRange{named, run, frames}, len(run.Part.Payload), err
 }
 
 func findBacklogRun(payload []byte, expected media.BacklogRange) ([]media.SourceFrame, media.TrackConfig, error) {

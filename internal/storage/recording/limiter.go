@@ -23,23 +23,22 @@ var ErrBusy = fmt.Errorf("this node is serving its limit of %d recordings at onc
 
 // Limiter bounds the exports of one node. It is safe for concurrent use.
 type Limiter struct {
-	store     Store
 	exports   *semaphore.Weighted
 	bandwidth *rate.Limiter
 }
 
-// NewLimiter returns a Limiter for exports from store.
-func NewLimiter(store Store) *Limiter {
-	return &Limiter{store: store, exports: semaphore.NewWeighted(maxExports), bandwidth: rate.NewLimiter(maxBytesPerSecond, maxBurstBytes)}
+// NewLimiter returns a Limiter for the exports of a node.
+func NewLimiter() *Limiter {
+	return &Limiter{exports: semaphore.NewWeighted(maxExports), bandwidth: rate.NewLimiter(maxBytesPerSecond, maxBurstBytes)}
 }
 
-// Run calls export with a Store that has the node's shared bandwidth, or returns ErrBusy.
-func (l *Limiter) Run(export func(Store) error) error {
+// Run calls export with a view of store that has the node's shared bandwidth, or returns ErrBusy.
+func (l *Limiter) Run(store Store, export func(Store) error) error {
 	if !l.exports.TryAcquire(1) {
 		return ErrBusy
 	}
 	defer l.exports.Release(1)
-	return export(pacedStore{l.store, l.bandwidth})
+	return export(pacedStore{store, l.bandwidth})
 }
 
 type pacedStore struct {

@@ -47,8 +47,8 @@ func (s *largeStore) Write(data []byte) (int, error) {
 func TestExportsAreBoundedInMemoryBandwidthAndNumber(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &largeStore{memoryStore: newMemoryStore(t)}
-		limiter, startedAt := NewLimiter(store), time.Now()
-		require.NoError(t, limiter.Run(func(paced Store) error {
+		limiter, startedAt := NewLimiter(), time.Now()
+		require.NoError(t, limiter.Run(store, func(paced Store) error {
 			export, err := Plan(t.Context(), paced, Range{Rendition: media.TrackVideo0})
 			require.NoError(t, err)
 			_, err = export.Write(t.Context(), store)
@@ -59,11 +59,13 @@ func TestExportsAreBoundedInMemoryBandwidthAndNumber(t *testing.T) {
 
 		var running sync.WaitGroup
 		for range maxExports {
-			running.Go(func() { assert.NoError(t, limiter.Run(func(Store) error { time.Sleep(time.Second); return nil })) })
+			running.Go(func() {
+				assert.NoError(t, limiter.Run(store, func(Store) error { time.Sleep(time.Second); return nil }))
+			})
 		}
 		synctest.Wait()
-		assert.ErrorIs(t, limiter.Run(nil), ErrBusy)
+		assert.ErrorIs(t, limiter.Run(store, nil), ErrBusy)
 		running.Wait()
-		assert.NoError(t, limiter.Run(func(Store) error { return nil }))
+		assert.NoError(t, limiter.Run(store, func(Store) error { return nil }))
 	})
 }

@@ -219,7 +219,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 				}
 				hasStarted = hasStarted || !saved.CaptureTime.Before(t.index.startTime)
 				// After the range, only the rest of the last entry's part is exported.
-				hasEnded = !t.index.isBeforeEnd(saved.CaptureTime) && (hasEnded || loaded.isBacklog || frame.FollowsLoss)
+				hasEnded = !t.index.isBeforeEnd(saved.CaptureTime) && (hasEnded || loaded.IsBacklog || frame.FollowsLoss)
 				if hasStarted && !hasEnded && !yield(frame, nil) {
 					return
 				}

@@ -45,6 +45,8 @@ type Options struct {
 	// Topology defaults to that of the previous run on StateDirectory, and then
 	// to topology.Default.
 	Topology topology.Topology
+	// Archive, if set, replaces Topology.Archive.
+	Archive string
 	// StateDirectory holds configurations, data and logs. Stop leaves it in place.
 	StateDirectory string
 	// HostCount is the expected number of hosts, which sizes the link emulator.
@@ -95,7 +97,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		}
 	}
 	started := &Cluster{StateDirectory: directory, owner: &owner{nodes: map[string]*runningNode{}}}
-	if err := started.claimLayout(options.Topology); err != nil {
+	if err := started.claimLayout(options.Topology, options.Archive); err != nil {
 		return nil, err
 	}
 	if err = started.prepare(options); err == nil {
@@ -109,7 +111,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // claimLayout sets the topology and claims its ports.
-func (c *Cluster) claimLayout(requested topology.Topology) error {
+func (c *Cluster) claimLayout(requested topology.Topology, archiveURL string) error {
 	path := filepath.Join(c.StateDirectory, layoutFile)
 	saved := layout{}
 	if err := readJSON(path, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -122,6 +124,7 @@ func (c *Cluster) claimLayout(requested topology.Topology) error {
 	default:
 		c.Topology = topology.Default()
 	}
+	c.Topology.Archive = cmp.Or(archiveURL, c.Topology.Archive)
 	if err := c.Topology.Normalize(); err != nil {
 		return fmt.Errorf("topology: %w", err)
 	}
@@ -160,7 +163,7 @@ func (c *Cluster) prepare(options Options) error {
 	}
 	dialProxies := c.assignDialProxies(nodes)
 	deployment, err := provision.Write(provision.Options{
-		Directory: c.StateDirectory, Nodes: nodes, RoundTrips: c.Topology.RoundTrips,
+		Directory: c.StateDirectory, Nodes: nodes, RoundTrips: c.Topology.RoundTrips, Archive: c.Topology.Archive,
 		AssignPort: func(topology.Node, provision.Listener) int { return ports.takePort() },
 		ConfigureNode: func(node cluster.Node, settings *config.Node) {
 			settings.ListenHost = loopbackHost

@@ -36,6 +36,15 @@ type Event struct {
 	Priority string `json:"priority,omitempty"`
 }
 
+// NewEvent describes event, which has the program time eventTime and the position offset.
+func NewEvent(event media.Event, eventTime time.Time, offset time.Duration) Event {
+	exported := Event{ID: event.ID, Type: event.Type, Time: eventTime.UTC(), Offset: offset.Seconds(), Data: event.Data, Sequence: event.Sequence}
+	if event.Priority == media.EventPriorityControl {
+		exported.Priority = "control"
+	}
+	return exported
+}
+
 // The causes of a Gap.
 const (
 	// CauseHostOutage means that the host sent nothing.

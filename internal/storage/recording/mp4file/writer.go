@@ -119,10 +119,7 @@ func (w *Writer) ConvertAudio(track *Track, frames []media.Frame, captureTime ti
 
 // AppendEvent appends event, which has the program time eventTime, at the position offset.
 func (w *Writer) AppendEvent(event media.Event, eventTime time.Time, offset time.Duration) error {
-	exported := Event{ID: event.ID, Type: event.Type, Time: eventTime.UTC(), Offset: offset.Seconds(), Data: event.Data, Sequence: event.Sequence}
-	if event.Priority == media.EventPriorityControl {
-		exported.Priority = "control"
-	}
+	exported := NewEvent(event, eventTime, offset)
 	message, err := json.Marshal(exported)
 	if err != nil {
 		return err

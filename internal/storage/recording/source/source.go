@@ -30,9 +30,14 @@ var (
 	ErrRemoved = fmt.Errorf("%w: media of the range has expired or was deleted during the export", replica.ErrUnknown)
 )
 
+// PartReader reads slots, with the errors of replica.Reader.
+type PartReader interface {
+	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
+}
+
 // Store reads saved parts. *replica.Reader implements it.
 type Store interface {
-	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
+	PartReader
 	ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error]
 }
 
@@ -52,7 +57,7 @@ type Part struct {
 }
 
 // ReadPart returns the part at key, or ErrRemoved.
-func ReadPart(ctx context.Context, store Store, key media.PartKey) (Part, error) {
+func ReadPart(ctx context.Context, store PartReader, key media.PartKey) (Part, error) {
 	payload, err := store.ReadPart(ctx, key)
 	if errors.Is(err, replica.ErrRemoved) {
 		return Part{}, fmt.Errorf("read part %s: %w", key, ErrRemoved)

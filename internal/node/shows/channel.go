@@ -1,0 +1,286 @@
+package shows
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
+)
+
+const (
+	// stepTimeout bounds the calls of one step.
+	stepTimeout = 20 * time.Second
+	// retryInterval follows a step or an upload that has failed.
+	retryInterval = 5 * time.Second
+	// idleExchangeDelay keeps the first exchange of an idle channel away from a node's start and from the channel's creation.
+	idleExchangeDelay = 15 * time.Second
+	// maintenanceInterval is the longest time between two steps of a cataloger that has an open show.
+	maintenanceInterval = time.Minute
+	// endGracePeriod is how long after the reconnect window a show without an origin may still get its last entry.
+	endGracePeriod = 5 * time.Second
+)
+
+// channel is one replica's copy of a channel's catalog.
+type channel struct {
+	service   *Service
+	key       channelKey
+	phase     int
+	createdAt time.Time
+	// hold is nil if the archive has everything.
+	hold                    atomic.Pointer[expiryHold]
+	isStepping, isUploading atomic.Bool
+	// updates has one holder, who reads the log or exchanges copies.
+	updates semaphore
+	// saves orders the writes of the file.
+	saves semaphore
+	// listedAt is when the channel last listed this node. Only startStep uses it.
+	listedAt time.Time
+	uploader uploader
+	// audience has the samples that wait for the catalog.
+	audience AudienceRelay
+
+	mutex   sync.Mutex // guards the fields below
+	catalog *catalog.Catalog
+	saved   savedState
+	// hasCopy is false while catalog is only that of a new channel.
+	hasCopy bool
+	// exchangedAt is when a majority last compared their copies. It is zero after a change of the cataloger.
+	exchangedAt time.Time
+	cataloger   string
+	// isPeerBehind is true if another replica may lack the last checkpoint.
+	isPeerBehind bool
+	// hasChanged is true if catalog differs from the last checkpoint, and isUrgent if that must not wait.
+	hasChanged, isUrgent bool
+	// hasNewAudience is true if the other replicas lack figures of the latest show.
+	hasNewAudience bool
+	// confirmations has the responses to the last checkpoint.
+	confirmations map[string]exchangeMessage
+	peerAudience  showAudience
+	// viewerCounts has the viewers in each recent Unix second.
+	viewerCounts                   map[int64]int
+	steppedAt, advancedAt, retryAt time.Time
+}
+
+// expiryHold keeps the parts from the capture time from on. The archive has been behind since the local time since.
+type expiryHold struct{ from, since time.Time }
+
+func newChannel(s *Service, key channelKey, phase int) *channel {
+	c := &channel{
+		service: s, key: key, phase: phase, createdAt: time.Now(), listedAt: time.Now(), updates: make(semaphore, 1), saves: make(semaphore, 1),
+		catalog: catalog.New(key.FirstGeneration), viewerCounts: map[int64]int{}, audience: AudienceRelay{env: s.env},
+	}
+	c.catalog.IsPartial, c.saved = true, savedState{position: c.catalog.Position, savedAt: time.Now()}
+	c.hold.Store(&expiryHold{since: c.createdAt})
+	return c
+}
+
+// getRecord returns the channel's record. That of a deleted channel has only its last replicas.
+func (c *channel) getRecord() *cluster.Channel {
+	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
+	if !record.Deleted && record.Revision > 0 && newChannelKey(&record) == c.key {
+		return &record
+	}
+	tombstone := &cluster.Channel{ID: c.key.ID, Deleted: true}
+	if deletion := record.LastDeletion; deletion != nil && deletion.Generation >= c.key.FirstGeneration {
+		tombstone.Generation, tombstone.Replicas = deletion.Generation, deletion.Replicas
+	}
+	return tombstone
+}
+
+// startStep starts the work that is due. It does not block.
+func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
+	s, record := c.service, c.getRecord()
+	isListed := slices.Contains(record.Replicas, s.env.Self.Name)
+	status := s.log.GetLogStatus(c.key.ID)
+	hasEntriesFrom := func(index uint64) bool {
+		return !record.Deleted && (status.Last != nil && status.Last.Index >= index || media.GenerationOf(index) < record.Generation)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updateHold(isListed, hasEntriesFrom(c.saved.position.NextIndex))
+	if isListed && (!record.Deleted || c.hold.Load() != nil) {
+		c.listedAt = time.Now()
+	} else if time.Since(c.listedAt) > unlistedLifetime {
+		s.removeChannel(c)
+	}
+	if !isListed || record.Deleted && s.archive == nil {
+		return
+	}
+	isActive, isUnfinished := hasEntriesFrom(c.catalog.NextIndex), c.isUnfinished()
+	needsExchange := c.exchangedAt.IsZero() && time.Since(c.createdAt) > idleExchangeDelay
+	needsMaintenance := c.saved.openShowCount > 0 && time.Since(c.steppedAt) > maintenanceInterval
+	if !isActive && !isUnfinished && !needsExchange && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
+		return
+	}
+	// Asking for a peer's state speeds up its heartbeats, so an idle channel does not.
+	if cataloger := orderReplicas(s.env, record.Replicas)[0]; cataloger != c.cataloger {
+		c.cataloger, c.exchangedAt = cataloger, time.Time{}
+	}
+	isCataloger := c.cataloger == s.env.Self.Name
+	if !isCataloger {
+		s.audience.addBatch(c.audience.takeBatch())
+	}
+	if !isCataloger && !needsExchange || time.Now().Before(c.retryAt) || c.isStepping.Swap(true) {
+		return
+	}
+	if time.Since(c.steppedAt) > 4*stepInterval && (isActive || isUnfinished) {
+		// Another replica may have worked while this process was paused.
+		c.exchangedAt = time.Time{}
+	}
+	c.steppedAt = time.Now()
+	tasks.Go(func() {
+		defer c.isStepping.Store(false)
+		if err := s.steps.run(ctx, func() error { return c.step(ctx, isCataloger) }); err != nil && ctx.Err() == nil {
+			s.env.Logger.Debug("cannot update the show catalog", "channel", c.key.ID, "error", err)
+			c.update(func() { c.retryAt = time.Now().Add(retryInterval) })
+		} else if isCataloger && s.archive != nil && ctx.Err() == nil && !c.isUploading.Swap(true) {
+			tasks.Go(func() {
+				defer c.isUploading.Store(false)
+				c.upload(ctx)
+			})
+		}
+	})
+}
+
+// update calls change with the mutex held.
+func (c *channel) update(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+// isUnfinished reports whether a show runs, or waits for the archive or the webhook.
+func (c *channel) isUnfinished() bool {
+	for _, show := range slices.Backward(c.catalog.Shows) {
+		if show.Timeline != nil && (!show.HasEnded || c.service.archive != nil && !show.IsSettled(c.service.now())) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *channel) updateHold(isListed, hasUnsavedEntries bool) {
+	hold := &expiryHold{from: c.saved.unarchivedTime, since: time.Now()}
+	if c.service.archive == nil || !isListed || hold.from.IsZero() && !hasUnsavedEntries {
+		c.hold.Store(nil)
+		return
+	}
+	previous := c.hold.Load()
+	if previous != nil {
+		hold.since = previous.since
+	}
+	if hold.from.IsZero() {
+		// Without that entry, the hold keeps everything until the next checkpoint.
+		if record, err := media.DecodeIndexRecord(c.service.log.ReadLocal(media.PartKey{Channel: c.key.ID, Index: c.saved.position.NextIndex})); err == nil {
+			hold.from = record.Entry.CaptureTime
+		}
+	}
+	c.hold.Store(hold)
+}
+
+func (c *channel) step(ctx context.Context, isCataloger bool) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if !isCataloger {
+		return c.updates.run(ctx, func() error { return c.exchangeCopies(ctx) })
+	}
+	if err := c.advance(ctx, false); err != nil {
+		return err
+	}
+	return c.checkpoint(ctx)
+}
+
+// advance adds the log's new entries to the catalog. With confirms, it has every entry that was saved before the call.
+func (c *channel) advance(ctx context.Context, confirms bool) error {
+	return c.updates.run(ctx, func() error {
+		s, record := c.service, c.getRecord()
+		var needsExchange, isOverdue bool
+		c.update(func() {
+			isStandby := c.cataloger != s.env.Self.Name
+			needsExchange = c.exchangedAt.IsZero() || (isStandby || c.catalog.IsPartial && confirms) && time.Since(c.exchangedAt) > stepInterval
+		})
+		if needsExchange {
+			if err := c.exchangeCopies(ctx); err != nil {
+				return err
+			}
+		}
+		status := s.log.GetLogStatus(c.key.ID)
+		nextIndex := c.addLocalRecords(record)
+		c.update(func() {
+			show := c.catalog.GetLatest()
+			isOverdue = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > s.env.Config.ReconnectWindow+endGracePeriod
+		})
+		isBehind := status.Last != nil && status.Last.Index >= nextIndex || media.GenerationOf(nextIndex) < record.Generation
+		if !record.Deleted && (confirms || isOverdue || isBehind || !status.IsCaughtUp) {
+			for saved, err := range s.reader.ScanFrom(ctx, c.key.ID, nextIndex) {
+				if err != nil {
+					return fmt.Errorf("read the index of channel %s: %w", c.key.ID, err)
+				}
+				c.addRecord(record, saved)
+			}
+		}
+		if !record.Deleted && c.getRecord().Deleted {
+			return errors.New("the channel was deleted during the scan of its index")
+		}
+		c.update(func() { c.finishAdvance(record, isOverdue && c.catalog.NextIndex == nextIndex) })
+		return nil
+	})
+}
+
+// addLocalRecords returns the index of the first entry that this node's disk lacks.
+func (c *channel) addLocalRecords(record *cluster.Channel) uint64 {
+	key := media.PartKey{Channel: c.key.ID}
+	for c.update(func() { key.Index = c.catalog.NextIndex }); ; key.Index++ {
+		saved, err := media.DecodeIndexRecord(c.readLocal(record, key))
+		if err == nil {
+			c.addRecord(record, saved)
+		} else if generation := media.GenerationOf(key.Index); record.Deleted && generation < record.Generation {
+			key.Index = media.FirstIndex(generation+1) - 1
+		} else {
+			return key.Index
+		}
+	}
+}
+
+func (c *channel) readLocal(record *cluster.Channel, key media.PartKey) []byte {
+	if record.Deleted {
+		return c.service.log.ReadDeleted(key)
+	}
+	return c.service.log.ReadLocal(key)
+}
+
+func (c *channel) addRecord(record *cluster.Channel, saved *media.IndexRecord) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.catalog.AddRecord(saved, catalog.Rules{ReconnectWindow: c.service.env.Config.ReconnectWindow, EndedAt: record.EndedAt}); err != nil {
+		c.service.env.Logger.Error("the replay lacks the frames of an entry", "channel", c.key.ID, "part_index", saved.Entry.Index, "error", err)
+	}
+	c.hasChanged, c.isUrgent = true, c.isUrgent || saved.Entry.EndOfShow
+}
+
+// finishAdvance applies what follows from the time. Every earlier generation has been read.
+func (c *channel) finishAdvance(record *cluster.Channel, endsShow bool) {
+	c.advancedAt = time.Now()
+	c.applySamples()
+	if first := media.FirstIndex(record.Generation); c.catalog.NextIndex < first && !record.Deleted {
+		c.catalog.NextIndex, c.hasChanged = first, true
+	}
+	if show := c.catalog.GetLatest(); show != nil && !show.HasEnded && (endsShow || record.Deleted) {
+		show.MarkEnded()
+		c.hasChanged, c.isUrgent = true, true
+	}
+	if s := c.service; s.archive == nil {
+		c.hasChanged = c.catalog.Expire(s.now().Add(-s.env.Config.Retention)) || c.hasChanged
+	} else {
+		c.hasChanged = c.catalog.CloseArchived(s.now()) || c.hasChanged
+	}
+}
+
+var errPartialCatalog = errors.New("the only copy of the channel's earlier shows may be on a replica that does not answer")

@@ -1,0 +1,205 @@
+package shows
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
+	"github.com/sobel-market/livedge/internal/storage/replay"
+	"github.com/sobel-market/livedge/internal/system/bytecache"
+)
+
+const (
+	// maxConcurrentReads hides the round trip to another replica or to the archive.
+	maxConcurrentReads = 16
+	// cacheLifetime is that of a file whose key has its revision.
+	cacheLifetime = 2 * time.Minute
+	// maxEntryDistance bounds the capture time between an entry and the start of the segment after its own.
+	maxEntryDistance = catalog.MaxSegmentDuration + 3*time.Second
+)
+
+// readSlots is a replay.ReadSlots for this node's disk, then the other replicas, and then the archive.
+func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.Slot {
+	slots, record := make([]replay.Slot, len(keys)), c.getRecord()
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentReads)
+	for position, key := range keys {
+		slot := &slots[position]
+		if slot.Payload = c.readLocal(record, key); slot.Payload != nil {
+			continue
+		}
+		reads.Go(func() error {
+			if slot.Err = replica.ErrRemoved; !record.Deleted {
+				slot.Payload, slot.Err = c.service.reader.ReadPart(ctx, key)
+			}
+			// Replicas that have restarted since a slot expired may call it absent.
+			if slot.Payload == nil && errors.Is(slot.Err, replica.ErrAbsent) && c.service.archive != nil {
+				if payload, err := c.readArchivedSlot(ctx, key); !errors.Is(err, replica.ErrAbsent) || payload != nil {
+					slot.Payload, slot.Err = payload, err
+				}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // Each slot has its error.
+	return slots
+}
+
+// getCached is bytecache.Cache.Get for the values of one type. load is not cancelled with the caller that happens to run it.
+func getCached[Value any](ctx context.Context, c *channel, name string, load func(context.Context) (bytecache.Entry[any], error)) (Value, error) {
+	cached, err := c.service.cache.Get(c.key.ID+"/"+name, func() (bytecache.Entry[any], error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
+		defer cancel()
+		return load(ctx)
+	})
+	value, _ := cached.(Value)
+	return value, err
+}
+
+// getArchived returns a file of the archive in the form that decode gives it. version changes with its content.
+func getArchived[Value any](ctx context.Context, c *channel, showID, name, version string, decode func([]byte) (Value, error)) (Value, error) {
+	return getCached[Value](ctx, c, fmt.Sprintf("%s/%s %s %T", showID, name, version, *new(Value)), func(ctx context.Context) (entry bytecache.Entry[any], err error) {
+		c.service.metrics.archiveReads.Inc()
+		content, err := c.service.archive.Get(ctx, formatArchiveName(c.key.ID, showID, name))
+		if entry.Size, entry.Lifetime = len(content), cacheLifetime; err == nil {
+			entry.Value, err = decode(content)
+		}
+		return entry, err
+	})
+}
+
+func formatVersion(segment *catalog.Segment) string {
+	return fmt.Sprint(segment.ArchivedRevision, segment.MissingCount)
+}
+
+// visitShow calls visit with the first show that matches and has a timeline, here or in the archive. visit must not block.
+func (c *channel) visitShow(ctx context.Context, matches func(*catalog.Show) bool, visit func(*catalog.Show)) error {
+	var closedID string
+	c.update(func() {
+		for _, show := range c.catalog.Shows {
+			if matches(show) && show.Timeline != nil {
+				visit(show)
+				return
+			} else if matches(show) && show.IsArchived() {
+				closedID = show.ID
+				return
+			}
+		}
+	})
+	if closedID == "" {
+		return nil
+	}
+	archived, err := getArchived(ctx, c, closedID, replay.TimelineName, "", decodeCatalog)
+	if err != nil {
+		return err
+	} else if show := archived.FindShow(closedID); show != nil && show.Timeline != nil {
+		visit(show)
+		return nil
+	}
+	return fmt.Errorf("%s of show %s lacks its timeline", replay.TimelineName, closedID)
+}
+
+// archivedSegment names the files of a segment in the archive.
+type archivedSegment struct {
+	showID, version string
+	number          int
+}
+
+func newArchivedSegment(show *catalog.Show, number int) archivedSegment {
+	return archivedSegment{show.ID, formatVersion(show.Timeline.FindSegment(number)), number}
+}
+
+// readSourceFile returns nil if the segment is not archived.
+func (c *channel) readSourceFile(ctx context.Context, segment archivedSegment) (*replay.SourceFile, error) {
+	file, err := getArchived(ctx, c, segment.showID, replay.FormatSourceName(segment.number), segment.version, replay.DecodeSourceFile)
+	if errors.Is(err, fs.ErrNotExist) && segment.version == formatVersion(&catalog.Segment{}) {
+		return nil, nil
+	}
+	return file, err
+}
+
+// readArchivedSlot has the results of replica.Reader.ReadPart. The error for an entry that the archive lacks is replica.ErrRemoved.
+func (c *channel) readArchivedSlot(ctx context.Context, key media.PartKey) ([]byte, error) {
+	var segment archivedSegment
+	err := c.visitShow(ctx, func(show *catalog.Show) bool { return show.First <= key.Index && key.Index < show.Next }, func(show *catalog.Show) {
+		if number := show.Timeline.FindSegmentOfEntry(key.Index); show.Timeline.FindSegment(number) != nil {
+			segment = newArchivedSegment(show, number)
+		}
+	})
+	var file *replay.SourceFile
+	if err == nil && segment.showID != "" {
+		file, err = c.readSourceFile(ctx, segment)
+	}
+	if err != nil {
+		return nil, err
+	} else if file == nil || !file.HasEntry(key.Index) {
+		return nil, replica.ErrRemoved
+	}
+	return file.ReadPart(key.Track, key.Index, func() (replay.NALUnits, error) {
+		return getArchived(ctx, c, segment.showID, replay.FormatSegmentName(key.Track, segment.number), segment.version, func(content []byte) (replay.NALUnits, error) {
+			return replay.IndexNALUnits(content), nil
+		})
+	})
+}
+
+// scanRequest selects the archived entries in Span that may overlap the capture times [From, To). A zero time is no limit.
+type scanRequest struct {
+	channelKey
+	catalog.Span
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// scanArchive returns the first records of request, and the index at which the others start.
+func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records [][]byte, next uint64, _ error) {
+	if c.service.now().Sub(request.From) < c.service.env.Config.Retention-stepInterval {
+		return nil, request.Next, nil // The log has all of them.
+	}
+	var segments []archivedSegment
+	next = request.Next
+	err := c.visitShow(ctx, func(show *catalog.Show) bool {
+		return show.Next > request.First && show.First < request.Next && !show.LastIndexTime.Before(request.From) && (request.To.IsZero() || show.Start.Before(request.To))
+	}, func(show *catalog.Show) {
+		timeline := show.Timeline
+		earlierCount := sort.Search(len(timeline.Segments), func(index int) bool { return timeline.Segments[index].Time.Add(maxEntryDistance).After(request.From) })
+		first := max(request.First, show.First, min(max(timeline.Segments[max(earlierCount-1, 0)].FirstIndex, 1), show.Next)-1)
+		next = show.Next
+		for number := max(timeline.FindSegmentOfEntry(first), timeline.FirstNumber); timeline.FindSegment(number) != nil; number++ {
+			segment := timeline.FindSegment(number)
+			if segment.FirstIndex >= request.Next || !request.To.IsZero() && segment.Time.Sub(request.To) > maxEntryDistance {
+				return
+			} else if len(segments) >= maxConcurrentReads && segment.FirstIndex > first {
+				next = min(segment.FirstIndex, show.Next)
+				return
+			}
+			segments = append(segments, newArchivedSegment(show, number))
+		}
+	})
+	files := make([]*replay.SourceFile, len(segments))
+	var reads errgroup.Group
+	for position, segment := range segments {
+		reads.Go(func() (err error) { files[position], err = c.readSourceFile(ctx, segment); return err })
+	}
+	if err = errors.Join(err, reads.Wait()); err != nil {
+		return nil, 0, err
+	}
+	for _, file := range files {
+		for position := 0; file != nil && position < len(file.Indexes); position++ {
+			if index := file.Indexes[position]; request.First <= index && index < min(next, request.Next) {
+				record, err := file.ReadPart(media.TrackIndex, index, func() (replay.NALUnits, error) { return nil, nil })
+				if records = append(records, record); err != nil {
+					return nil, 0, err
+				}
+			}
+		}
+	}
+	return records, next, nil
+}

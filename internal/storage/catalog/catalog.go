@@ -1,0 +1,298 @@
+// Package catalog divides a channel's log into shows, and each show into the segments of its replay.
+//
+// A Catalog is a fold over the index records: any node that continues from any copy gets the same
+// shows and segments. It does no I/O and has no media. Its JSON encoding is a stored format.
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+const (
+	// Version is that of the stored format.
+	Version = 1
+	// closeDelay is the time after its last entry at which a show can get no more frames.
+	closeDelay = media.BacklogReach + time.Minute
+	// maxUnarchivedShows bounds the shows that are listed without any media.
+	maxUnarchivedShows = 1000
+)
+
+// Catalog has the shows of one channel.
+type Catalog struct {
+	Version int `json:"version"`
+	Position
+	// IsPartial is true if shows may be missing, because the catalog was started after the log's first entries had expired.
+	IsPartial bool `json:"partial,omitempty"`
+	// Shows is in the order of the log.
+	Shows []*Show `json:"shows,omitempty"`
+}
+
+// Position orders the copies of a catalog.
+type Position struct {
+	// NextIndex follows the last record that was added.
+	NextIndex uint64 `json:"next_index"`
+	// CheckpointCount rises with each copy that is saved.
+	CheckpointCount uint64 `json:"checkpoint_count"`
+}
+
+// Compare returns a positive number if p is later than other.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.NextIndex, other.NextIndex), cmp.Compare(p.CheckpointCount, other.CheckpointCount))
+}
+
+// Show is the entries from the start of a host's broadcast until the next one.
+type Show struct {
+	ID string `json:"id"`
+	// Span has the show's entries, and those with late frames after its end.
+	Span
+	// Start and End are the capture times of the first frame and of the end of the last one.
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// LastIndexTime is the capture time at which the last entry of Span ends.
+	LastIndexTime time.Time `json:"last_index_time"`
+	// HasEnded is true after the entry that ends the show, or once no host can continue it.
+	HasEnded bool     `json:"has_ended,omitempty"`
+	Audience Audience `json:"audience,omitzero"`
+	// Revision rises with each change of what the archive must have. The archive has all of ArchivedRevision,
+	// and the webhook has reported NotifiedRevision.
+	Revision         uint64 `json:"revision"`
+	ArchivedRevision uint64 `json:"archived_revision,omitempty"`
+	NotifiedRevision uint64 `json:"notified_revision,omitempty"`
+	// GapCount counts the gaps in the archived segments.
+	GapCount int `json:"gap_count,omitempty"`
+	// Timeline is nil once the show is closed: it is then only in the archive, or has expired.
+	Timeline *Timeline `json:"timeline,omitempty"`
+}
+
+// Span is the indexes from First to before Next.
+type Span struct {
+	First uint64 `json:"first"`
+	Next  uint64 `json:"next"`
+}
+
+// Rules decide whether a generation continues the show that the one before it did not end.
+type Rules struct {
+	ReconnectWindow time.Duration
+	// EndedAt is when an operator last ended the channel.
+	EndedAt time.Time
+}
+
+// New returns the catalog of a channel that was created in generation.
+func New(generation uint32) *Catalog {
+	return &Catalog{Version: Version, Position: Position{NextIndex: media.FirstIndex(generation)}}
+}
+
+// Validate checks a decoded catalog.
+func (c *Catalog) Validate() error {
+	if c.Version != Version {
+		return fmt.Errorf("the show catalog has version %d, and this release reads version %d", c.Version, Version)
+	}
+	return nil
+}
+
+// FindShow returns the show with id, or nil.
+func (c *Catalog) FindShow(id string) *Show {
+	for _, show := range slices.Backward(c.Shows) {
+		if show.ID == id {
+			return show
+		}
+	}
+	return nil
+}
+
+// GetLatest returns the last show, or nil.
+func (c *Catalog) GetLatest() *Show {
+	if len(c.Shows) == 0 {
+		return nil
+	}
+	return c.Shows[len(c.Shows)-1]
+}
+
+// AddRecord takes the next saved record of the log, and ignores an earlier one.
+// After an error, the record counts as one without frames.
+func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
+	entry := &record.Entry
+	if entry.Index < c.NextIndex {
+		return nil
+	}
+	c.NextIndex = entry.Index + 1
+	runs, err := ListRuns(record)
+	show := c.GetLatest()
+	isOpen := show != nil && show.Timeline != nil
+	continues := isOpen && show.Timeline.isContinuedBy(record, rules)
+	// Late frames of an earlier show start none.
+	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return c.findOwner(&run) == nil }); first >= 0 && !continues {
+		if show != nil {
+			show.MarkEnded()
+		}
+		show, continues = newShow(entry, &runs[first]), true
+		c.Shows = append(c.Shows, show)
+	} else if !isOpen {
+		return err
+	}
+	timeline := show.Timeline
+	if timeline.addConfigs(entry); show.Next != entry.Index {
+		timeline.Skips = append(timeline.Skips, Span{show.Next, entry.Index})
+	}
+	for index := range runs {
+		run := &runs[index]
+		owner := cmp.Or(c.findOwner(run), show)
+		owner.Timeline.addRun(run, owner == show)
+		owner.updateTimes()
+	}
+	timeline.addEntry(entry, continues)
+	if show.Next, show.LastIndexTime = c.NextIndex, entry.CaptureTime.Add(entry.Duration).UTC(); continues {
+		timeline.Session, timeline.Generation = record.FindSession(), media.GenerationOf(entry.Index)
+		timeline.LastEntryTime, timeline.HasEndEntry, show.HasEnded = entry.CaptureTime.UTC(), entry.EndOfShow, entry.EndOfShow
+	}
+	show.updateTimes()
+	return err
+}
+
+// ListRuns returns the frames that record names, in the order of their sessions and times. Derived renditions are left out.
+func ListRuns(record *media.IndexRecord) ([]recording.Run, error) {
+	runs, err := recording.ListRuns(record)
+	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return !run.IsBacklog && !isKept(&record.Entry, run.Track) })
+	slices.SortStableFunc(runs, func(a, b recording.Run) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Discontinuity, b.Discontinuity), cmp.Compare(a.FirstDecodeTime, b.FirstDecodeTime))
+	})
+	return runs, err
+}
+
+func isKept(entry *media.IndexEntry, track media.Track) bool {
+	return true
+}
+
+func newShow(entry *media.IndexEntry, first *recording.Run) *Show {
+	return &Show{
+		ID: fmt.Sprintf("%s-%d", entry.CaptureTime.UTC().Format("20060102T150405Z"), entry.Index), Span: Span{entry.Index, entry.Index},
+		Timeline: newTimeline(entry.Index, first.GetStartTime()),
+	}
+}
+
+// findOwner returns the open show that has the session of run, or nil. If the session spans
+// several, late frames go to the nearest.
+func (c *Catalog) findOwner(run *recording.Run) (owner *Show) {
+	start := run.GetStartTime()
+	getDistance := func(show *Show) time.Duration { return max(show.Start.Sub(start), start.Sub(show.End), 0) }
+	for _, show := range slices.Backward(c.Shows) {
+		if show.Timeline == nil || !run.IsBacklog {
+			break
+		}
+		hasSession := slices.ContainsFunc(show.Timeline.Periods, func(period Period) bool { return period.Session == run.Session })
+		if hasSession && getDistance(show) <= media.BacklogReach && (owner == nil || getDistance(show) < getDistance(owner)) {
+			owner = show
+		}
+	}
+	return owner
+}
+
+func (s *Show) updateTimes() {
+	if s.Revision++; s.Start.IsZero() || s.Timeline.Segments[0].Time.Before(s.Start) {
+		s.Start = s.Timeline.Segments[0].Time
+	}
+	s.End = s.Timeline.EndTime
+}
+
+// MarkEnded ends a show that no entry has ended. A later entry can still continue it.
+func (s *Show) MarkEnded() {
+	if !s.HasEnded {
+		s.HasEnded = true
+		s.Revision++
+	}
+}
+
+// IsArchived reports whether the show has ended and the archive has all of it.
+func (s *Show) IsArchived() bool { return s.HasEnded && s.ArchivedRevision == s.Revision }
+
+// IsSettled reports whether the show is archived, the webhook has reported that, and no part of it can still be saved.
+func (s *Show) IsSettled(now time.Time) bool {
+	awaitsParts := s.Timeline != nil && slices.ContainsFunc(s.Timeline.Segments, func(segment Segment) bool { return segment.AwaitsParts(now) })
+	return s.IsArchived() && s.NotifiedRevision == s.Revision && !awaitsParts
+}
+
+// MarkArchived records that the archive has the files of plan, which lack missingCount slots. The show must be open.
+func (s *Show) MarkArchived(plan *SegmentPlan, missingCount int, gaps []recording.Gap) {
+	segment := s.Timeline.FindSegment(plan.Number)
+	if segment == nil {
+		return
+	}
+	if segment.IsArchived() {
+		// The files have changed without a new entry.
+		s.Revision++
+	}
+	segment.ArchivedRevision, segment.MissingCount, segment.Gaps = plan.Revision, missingCount, gaps
+}
+
+// CloseArchived drops the timelines that the archive has and that can no longer change.
+func (c *Catalog) CloseArchived(now time.Time) (hasChanged bool) {
+	for _, show := range c.Shows {
+		if show.Timeline != nil && show.IsSettled(now) && now.Sub(show.Timeline.LastWriteTime) > closeDelay {
+			show.Timeline, hasChanged = nil, true
+		}
+	}
+	return hasChanged
+}
+
+// Expire drops the segments that start before cutoff. It is for a cluster without an archive.
+func (c *Catalog) Expire(cutoff time.Time) (hasChanged bool) {
+	for _, show := range c.Shows {
+		timeline := show.Timeline
+		if timeline == nil {
+			continue
+		}
+		for len(timeline.Segments) > 1 && timeline.Segments[0].Time.Before(cutoff) {
+			timeline.dropFirstSegment()
+		}
+		if show.HasEnded && timeline.Segments[0].Time.Before(cutoff) && cutoff.Sub(timeline.LastWriteTime) > closeDelay {
+			show.Timeline, hasChanged = nil, true
+		}
+	}
+	if len(c.Shows) > maxUnarchivedShows && c.Shows[0].Timeline == nil && !c.Shows[0].IsArchived() {
+		c.Shows, hasChanged = c.Shows[1:], true
+	}
+	return hasChanged
+}
+
+// FindEarliestSegment returns the least capture time of a segment that matches.
+func (c *Catalog) FindEarliestSegment(matches func(*Segment) bool) (earliest time.Time, found bool) {
+	for _, show := range c.Shows {
+		if show.Timeline == nil {
+			continue
+		}
+		for index := range show.Timeline.Segments {
+			if segment := &show.Timeline.Segments[index]; matches(segment) && (!found || segment.Time.Before(earliest)) {
+				earliest, found = segment.Time, true
+			}
+		}
+	}
+	return earliest, found
+}
+
+// Merge returns the later of two copies of a catalog, with the earlier shows and the more complete figures of the other. It reuses both.
+func Merge(own, other *Catalog) *Catalog {
+	if other.Compare(own.Position) > 0 {
+		own, other = other, own
+	}
+	ownShows := map[string]*Show{}
+	for _, show := range own.Shows {
+		ownShows[show.ID] = show
+	}
+	var earlier []*Show
+	for _, show := range other.Shows {
+		if known := ownShows[show.ID]; known != nil {
+			known.Audience.Merge(show.Audience)
+		} else if own.IsPartial && (len(own.Shows) == 0 || show.Next <= own.Shows[0].First) {
+			show.MarkEnded()
+			earlier = append(earlier, show)
+		}
+	}
+	own.Shows, own.IsPartial = append(earlier, own.Shows...), own.IsPartial && other.IsPartial
+	return own
+}

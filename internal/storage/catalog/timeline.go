@@ -1,0 +1,402 @@
+package catalog
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+const (
+	// A segment ends at the first keyframe after MinSegmentDuration. One that would
+	// exceed MaxSegmentDuration, as while video is late, is cut at half of that.
+	MinSegmentDuration = 4 * time.Second
+	MaxSegmentDuration = 12 * time.Second
+	// keyframeTolerance lets a keyframe interval of 2 s give 4 s in spite of rounding.
+	keyframeTolerance = 100 * time.Millisecond
+	// settleDuration is how far the show must be past a segment before that is listed.
+	settleDuration = time.Second
+	// firstPosition and firstNumber leave room for late frames from before a show's first entry.
+	firstPosition = closeDelay
+	firstNumber   = 100
+	// defaultFrameDuration is that of a frame without a neighbour.
+	defaultFrameDuration = time.Second / 30
+)
+
+// Timeline gives each frame of a show a position, and divides the positions into segments. Positions
+// follow capture time, so a late frame changes the content of a segment, but no boundary.
+type Timeline struct {
+	Periods Periods `json:"periods"`
+	// Segments is never empty. The first has FirstNumber, and the last one is open.
+	Segments    []Segment `json:"segments"`
+	FirstNumber int       `json:"first_number"`
+	// DiscontinuityCount counts the discontinuities before the first segment, and HasExpired is true once one was dropped.
+	DiscontinuityCount int  `json:"discontinuity_count,omitempty"`
+	HasExpired         bool `json:"has_expired,omitempty"`
+	// End is the position after the last frame, and EndTime its capture time.
+	End     time.Duration `json:"end"`
+	EndTime time.Time     `json:"end_time"`
+	// Skips has the indexes within the show that have no saved entry, such as the unused end of a generation.
+	Skips []Span `json:"skips,omitempty"`
+	// Tail has the end of the frames of each entry in the open segment.
+	Tail []EntryEnd `json:"tail,omitempty"`
+	// Formats has the first configuration of each track, with its highest bitrate. AudioConfigs has every one of the audio.
+	Formats      map[media.Track]Format `json:"formats"`
+	AudioConfigs map[uint32][]byte      `json:"audio_configs"`
+
+	// Session, Generation, LastEntryTime and HasEndEntry are from the last entry of the show itself.
+	Session       uint64    `json:"session"`
+	Generation    uint32    `json:"generation"`
+	LastEntryTime time.Time `json:"last_entry_time"`
+	HasEndEntry   bool      `json:"has_end_entry,omitempty"`
+	// LastWriteTime is when the last entry with frames of the show was written.
+	LastWriteTime time.Time `json:"last_write_time"`
+}
+
+// Format describes a track for the multivariant playlist.
+type Format struct {
+	Config  []byte `json:"config"`
+	Bitrate int    `json:"bitrate"`
+}
+
+// EntryEnd is the position after the frames of the entry at Index.
+type EntryEnd struct {
+	Index uint64        `json:"index"`
+	End   time.Duration `json:"end"`
+}
+
+// Period is the frames of one session that share a clock.
+type Period struct {
+	Session           uint64 `json:"session"`
+	LastDiscontinuity uint32 `json:"last_discontinuity,omitempty"`
+	// Shift plus a decode time is a position.
+	Shift time.Duration `json:"shift"`
+	// Start is the period's least position, and the limit of the one before it. Where two hosts
+	// overlap, late frames beyond a limit are put at it.
+	Start time.Duration `json:"start"`
+	// CaptureOffset is that of the latest frames.
+	CaptureOffset time.Duration `json:"capture_offset"`
+}
+
+// Segment is the frames from Start until the Start of the next one.
+type Segment struct {
+	Start time.Duration `json:"start"`
+	// Time is the capture time of Start.
+	Time time.Time `json:"time"`
+	// FirstIndex starts the entries that were written while the segment was open. It has their events, and archives them.
+	FirstIndex uint64 `json:"first_index"`
+	// Sources has at least the entries that name its frames.
+	Sources []Span `json:"sources,omitempty"`
+	// Tracks has those that the host declared or sent.
+	Tracks       media.TrackSet `json:"tracks"`
+	AudioVersion uint32         `json:"audio_version,omitempty"`
+	EventCount   int            `json:"event_count,omitempty"`
+	// Revision rises with each entry that changes the segment. The archive has ArchivedRevision.
+	Revision         uint64 `json:"revision"`
+	ArchivedRevision uint64 `json:"archived_revision,omitempty"`
+	// MissingCount counts the named parts that were not saved when it was archived, and Gaps is from then too.
+	MissingCount int             `json:"missing_count,omitempty"`
+	Gaps         []recording.Gap `json:"gaps,omitempty"`
+}
+
+// IsArchived reports whether the archive has the segment's current revision.
+func (s *Segment) IsArchived() bool { return s.ArchivedRevision == s.Revision }
+
+// AwaitsParts reports whether a part that the archive lacks can still be saved.
+func (s *Segment) AwaitsParts(now time.Time) bool {
+	return s.MissingCount > 0 && now.Sub(s.Time) < media.BacklogReach
+}
+
+// ListRenditions returns the video tracks that have a file. A segment without video has a slate as v0.
+func (s *Segment) ListRenditions() []media.Track {
+	return slices.Collect(s.Tracks.Without(media.TrackAudio).With(media.TrackVideo0).All())
+}
+
+func (s *Segment) addSource(index uint64) {
+	if last := len(s.Sources) - 1; last >= 0 && s.Sources[last].Next >= index {
+		s.Sources[last].Next = index + 1
+	} else {
+		s.Sources = append(s.Sources, Span{index, index + 1})
+	}
+}
+
+func newTimeline(index uint64, start time.Time) *Timeline {
+	return &Timeline{
+		Segments: []Segment{{Start: firstPosition, Time: start.UTC(), FirstIndex: index, Revision: 1}}, FirstNumber: firstNumber,
+		End: firstPosition, EndTime: start.UTC(), Formats: map[media.Track]Format{}, AudioConfigs: map[uint32][]byte{},
+	}
+}
+
+func (t *Timeline) getOpenSegment() *Segment { return &t.Segments[len(t.Segments)-1] }
+
+// isContinuedBy reports whether record is an entry of the show itself.
+func (t *Timeline) isContinuedBy(record *media.IndexRecord, rules Rules) bool {
+	entry := &record.Entry
+	silence := entry.CaptureTime.Sub(t.LastEntryTime)
+	switch {
+	case t.HasEndEntry:
+		return false
+	case media.GenerationOf(entry.Index) == t.Generation:
+		return true
+	case record.FindSession() == t.Session:
+		return silence < media.BacklogReach
+	}
+	wasEnded := rules.EndedAt.After(media.GetSessionStart(t.Session)) && rules.EndedAt.Before(entry.CaptureTime)
+	return silence < rules.ReconnectWindow && !wasEnded
+}
+
+func (t *Timeline) addConfigs(entry *media.IndexEntry) {
+	for _, config := range entry.Configs {
+		if !isKept(entry, config.Track) {
+			continue
+		}
+		format, isKnown := t.Formats[config.Track]
+		if !isKnown {
+			format.Config = bytes.Clone(config.Data)
+		}
+		t.Formats[config.Track] = Format{format.Config, max(format.Bitrate, config.Bitrate)}
+		if config.Track == media.TrackAudio && t.AudioConfigs[config.Version()] == nil {
+			t.AudioConfigs[config.Version()] = bytes.Clone(config.Data)
+		}
+	}
+}
+
+// Periods is the periods of a timeline.
+type Periods []Period
+
+// Find returns the index of the period of run, or -1.
+func (p Periods) Find(run *recording.Run) int {
+	return slices.IndexFunc(p, func(period Period) bool {
+		return period.Session == run.Session && period.LastDiscontinuity >= run.Discontinuity
+	})
+}
+
+// GetPosition returns the position of decodeTime in the period at index.
+func (p Periods) GetPosition(index int, decodeTime time.Duration) time.Duration {
+	position := decodeTime + p[index].Shift
+	if index+1 < len(p) {
+		position = min(position, p[index+1].Start-time.Microsecond)
+	}
+	return max(position, p[index].Start)
+}
+
+func (t *Timeline) getCaptureTime(position time.Duration) time.Time {
+	period := t.Periods[max(sort.Search(len(t.Periods), func(index int) bool { return t.Periods[index].Start > position })-1, 0)]
+	return media.GetSessionStart(period.Session).Add(position - period.Shift + period.CaptureOffset).UTC()
+}
+
+// requirePeriod returns the index of the period of run, which it adds if necessary.
+func (t *Timeline) requirePeriod(run *recording.Run) int {
+	last := len(t.Periods) - 1
+	if index := t.Periods.Find(run); index >= 0 {
+		return index
+	}
+	hasSession := last >= 0 && t.Periods[last].Session == run.Session
+	// The publisher's clock continues across a discontinuity, but the clock of a host of an earlier release jumps.
+	if hasSession && (run.CaptureOffset-t.Periods[last].CaptureOffset).Abs() <= publish.MaxContinuousStep {
+		t.Periods[last].LastDiscontinuity = run.Discontinuity
+		return last
+	}
+	position := t.End + min(max(run.GetStartTime().Sub(t.EndTime), 0), media.BacklogReach)
+	period := Period{Session: run.Session, LastDiscontinuity: run.Discontinuity, Shift: position - run.FirstDecodeTime, Start: t.End, CaptureOffset: run.CaptureOffset}
+	if last < 0 {
+		period.Start = 0
+	} else if !hasSession {
+		// The time before the session's start is left for the late frames of the previous one.
+		period.Start = max(t.End, position-max(run.FirstDecodeTime+run.CaptureOffset, 0)-settleDuration)
+	}
+	t.Periods = append(t.Periods, period)
+	return last + 1
+}
+
+// addRun adds frames. isLatest is true if the show is that of their entry.
+func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
+	entry, index := &run.Record.Entry, t.requirePeriod(run)
+	limit := t.End + closeDelay
+	first, last := min(t.Periods.GetPosition(index, run.FirstDecodeTime), limit), min(t.Periods.GetPosition(index, run.LastDecodeTime), limit)
+	if !run.IsBacklog {
+		t.Periods[index].CaptureOffset = run.CaptureOffset
+		t.cutBefore(run, first)
+	}
+	frameDuration := defaultFrameDuration
+	if run.Count > 1 {
+		frameDuration = max((last-first)/time.Duration(run.Count-1), time.Microsecond)
+	}
+	if index == len(t.Periods)-1 || last >= t.End {
+		t.extendTo(last+frameDuration, entry.Index, isLatest)
+	}
+	t.extendBackTo(first)
+	for position := t.findSegment(first); position <= t.findSegment(last); position++ {
+		segment := &t.Segments[position]
+		segment.addSource(entry.Index)
+		segment.Tracks = segment.Tracks.With(run.Track)
+		segment.Revision++
+	}
+	if last >= t.getOpenSegment().Start {
+		if count := len(t.Tail); count > 0 && t.Tail[count-1].Index == entry.Index {
+			t.Tail[count-1].End = max(t.Tail[count-1].End, last+1)
+		} else {
+			t.Tail = append(t.Tail, EntryEnd{entry.Index, last + 1})
+		}
+	}
+	t.LastWriteTime = entry.CaptureTime.Add(entry.Duration + entry.CutDelay).UTC()
+}
+
+// cutBefore starts a segment at position, where the on-time run starts, if that is a boundary.
+func (t *Timeline) cutBefore(run *recording.Run, position time.Duration) {
+	entry := &run.Record.Entry
+	trackEntry, _ := entry.FindTrack(run.Track)
+	_, hasVideo := entry.FindTrack(media.TrackVideo0)
+	t.extendTo(position, entry.Index, true)
+	open := t.getOpenSegment()
+	isRandomAccess := run.Track.IsVideo() && trackEntry.Keyframe || !hasVideo
+	changesAudio := run.Track == media.TrackAudio && run.InitVersion != open.AudioVersion
+	if isRandomAccess && position-open.Start >= MinSegmentDuration-keyframeTolerance || changesAudio && position-open.Start >= settleDuration {
+		t.cut(position, entry.Index)
+	}
+	if changesAudio {
+		t.getOpenSegment().AudioVersion = run.InitVersion
+	}
+}
+
+// extendTo moves the end of the timeline forward to position. Unless isLatest, the entry at index is of a later show.
+func (t *Timeline) extendTo(position time.Duration, index uint64, isLatest bool) {
+	if position <= t.End {
+		return
+	}
+	if !isLatest {
+		index = noEntries
+	}
+	t.End, t.EndTime = position, t.getCaptureTime(position)
+	t.getOpenSegment().Revision++
+	for t.End-t.getOpenSegment().Start > MaxSegmentDuration {
+		t.cut(t.getOpenSegment().Start+MaxSegmentDuration/2, index)
+	}
+}
+
+// noEntries is the FirstIndex of a segment that was added after a later show had started.
+const noEntries = 1<<63 - 1
+
+func (t *Timeline) cut(position time.Duration, index uint64) {
+	open := t.getOpenSegment()
+	next := Segment{Start: position, Time: t.getCaptureTime(position), FirstIndex: max(index, open.FirstIndex), AudioVersion: open.AudioVersion, Revision: 1}
+	open.Revision++
+	if t.Tail = slices.DeleteFunc(t.Tail, func(entry EntryEnd) bool { return entry.End <= position }); len(t.Tail) > 0 {
+		next.Tracks = open.Tracks
+	}
+	for _, entry := range t.Tail {
+		next.addSource(entry.Index)
+	}
+	t.Segments = append(t.Segments, next)
+}
+
+// extendBackTo moves the start of the timeline back to position, unless earlier segments have expired.
+func (t *Timeline) extendBackTo(position time.Duration) {
+	for first := &t.Segments[0]; position < first.Start && !t.HasExpired; first = &t.Segments[0] {
+		if t.getSegmentEnd(0)-position > MaxSegmentDuration && t.getSegmentEnd(0)-first.Start >= MinSegmentDuration-keyframeTolerance {
+			t.Segments = slices.Insert(t.Segments, 0, Segment{Start: first.Start, Time: first.Time, FirstIndex: first.FirstIndex, AudioVersion: first.AudioVersion})
+			first, t.FirstNumber = &t.Segments[0], t.FirstNumber-1
+		}
+		start := max(position, t.getSegmentEnd(0)-MaxSegmentDuration)
+		first.Time, first.Start = first.Time.Add(start-first.Start), start
+		first.Revision++
+	}
+}
+
+// addEntry gives the open segment the entry, whose runs have been added.
+func (t *Timeline) addEntry(entry *media.IndexEntry, isOfShow bool) {
+	if len(entry.Events) > 0 && entry.Hold && isOfShow {
+		// The show lasts until the events that happened while it waited for its host.
+		t.extendTo(t.End+min(entry.CaptureTime.Add(entry.Duration).Sub(t.EndTime), media.BacklogReach), entry.Index, true)
+	}
+	open := t.getOpenSegment()
+	for _, track := range entry.Tracks {
+		if isOfShow && isKept(entry, track.Track) {
+			open.Tracks = open.Tracks.With(track.Track)
+		}
+	}
+	open.EventCount += len(entry.Events)
+	open.Revision++
+}
+
+func (t *Timeline) findSegment(position time.Duration) int {
+	return max(sort.Search(len(t.Segments), func(index int) bool { return t.Segments[index].Start > position })-1, 0)
+}
+
+func (t *Timeline) getSegmentEnd(index int) time.Duration {
+	if index+1 < len(t.Segments) {
+		return t.Segments[index+1].Start
+	}
+	return t.End
+}
+
+func (t *Timeline) dropFirstSegment() {
+	if t.Segments[1].AudioVersion != t.Segments[0].AudioVersion {
+		t.DiscontinuityCount++
+	}
+	t.Segments, t.FirstNumber, t.HasExpired = t.Segments[1:], t.FirstNumber+1, true
+}
+
+// FindSegment returns the segment with number, or nil.
+func (t *Timeline) FindSegment(number int) *Segment {
+	if index := number - t.FirstNumber; 0 <= index && index < len(t.Segments) {
+		return &t.Segments[index]
+	}
+	return nil
+}
+
+// FindSegmentOfEntry returns the number of the segment that archives the entry at index.
+func (t *Timeline) FindSegmentOfEntry(index uint64) int {
+	return t.FirstNumber + sort.Search(len(t.Segments), func(position int) bool { return t.Segments[position].FirstIndex > index }) - 1
+}
+
+// CountSettledSegments returns the number of segments, from the first on, that playlists may list.
+func (s *Show) CountSettledSegments() int {
+	if s.HasEnded {
+		return len(s.Timeline.Segments)
+	}
+	return s.Timeline.findSegment(s.Timeline.End - settleDuration)
+}
+
+// SegmentPlan is what the files of one segment are built from. It shares no mutable memory with the catalog.
+type SegmentPlan struct {
+	Segment
+	Number int
+	End    time.Duration
+	// Origin is the position at which the replay starts.
+	Origin time.Duration
+	// Entries has those of Segment.FirstIndex.
+	Entries      []Span
+	Periods      Periods
+	AudioConfigs map[uint32][]byte
+}
+
+// PlanSegment returns the plan of the segment with number, which must exist.
+func (s *Show) PlanSegment(number int) *SegmentPlan {
+	timeline := s.Timeline
+	plan := &SegmentPlan{
+		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber), Origin: timeline.Segments[0].Start,
+		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), AudioConfigs: maps.Clone(timeline.AudioConfigs),
+	}
+	plan.Sources = slices.Clone(plan.Sources)
+	return plan
+}
+
+// listEntries returns the entries that the segment with number archives.
+func (s *Show) listEntries(number int) (spans []Span) {
+	entries := Span{min(s.Timeline.FindSegment(number).FirstIndex, s.Next), s.Next}
+	if next := s.Timeline.FindSegment(number + 1); next != nil {
+		entries.Next = min(next.FirstIndex, s.Next)
+	}
+	for _, skipped := range s.Timeline.Skips {
+		if entries.First <= skipped.First && skipped.Next <= entries.Next {
+			spans, entries.First = append(spans, Span{entries.First, skipped.First}), skipped.Next
+		}
+	}
+	return append(spans, entries)
+}

@@ -1,0 +1,291 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/media/filler"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/protocol/mpegts"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
+)
+
+// The causes of a gap, beside recording.CauseNotSaved and recording.CauseNoKeyframe.
+const (
+	// CauseNoMedia means that no entry names frames of that time, as while the host is silent.
+	CauseNoMedia = "no_media"
+	// CauseExpired means that retention removed saved media before it was read.
+	CauseExpired = "expired"
+)
+
+const (
+	// minAudioGap is the shortest time without audio that is filled.
+	minAudioGap = 100 * time.Millisecond
+	// A picture lasts for up to three times the previous frame interval, within these limits. A longer wait is a gap.
+	minStillDuration = time.Second
+	maxStillDuration = 10 * time.Second
+	// defaultFrameInterval is the duration of the picture before a gap.
+	defaultFrameInterval = time.Second / 30
+	// maxGroupedAudioFrames share one PES packet.
+	maxGroupedAudioFrames = 7
+)
+
+// sample is a frame of the host, or filler, at its position.
+type sample struct {
+	media.SourceFrame
+	period   int
+	position time.Duration
+	// config and duration are those of an audio frame.
+	config   []byte
+	duration time.Duration
+}
+
+// emptyRange is the positions of frames that an entry names, and whose slot is empty.
+type emptyRange struct {
+	first, last time.Duration
+	cause       string
+	period      int
+	numbers     media.FrameRange
+}
+
+// trackLayout covers the whole of a segment with the samples of one track.
+type trackLayout struct {
+	*Input
+	track       media.Track
+	emptyRanges []emptyRange
+	samples     []sample
+	gaps        []recording.Gap
+}
+
+// BuildSegment returns the transport stream of rendition with the audio and the events, and its gaps.
+// It always has both tracks: a slate and silence stand in for what is missing.
+func (i *Input) BuildSegment(rendition media.Track) ([]byte, []recording.Gap, error) {
+	video, audio := &trackLayout{Input: i, track: rendition}, &trackLayout{Input: i, track: media.TrackAudio}
+	pictures, videoErr := video.mergeFrames()
+	sounds, audioErr := audio.mergeFrames()
+	if err := cmp.Or(videoErr, audioErr); err != nil {
+		return nil, nil, err
+	}
+	video.layOutVideo(pictures)
+	audio.layOutAudio(sounds)
+	size := 0
+	for _, laidOut := range slices.Concat(video.samples, audio.samples) {
+		size += len(laidOut.Data) + 128
+	}
+	writer := mpegts.NewWriter(size)
+	for _, event := range i.ListEvents() {
+		if text, err := json.Marshal(event); err == nil {
+			writer.WriteText(toTicks(i.plan.Origin+time.Duration(event.Offset*float64(time.Second))), fmp4.EventScheme, text)
+		}
+	}
+	minTicks, pending := int64(0), audio.samples
+	for _, picture := range video.samples {
+		for len(pending) > 0 && pending[0].position < picture.position {
+			pending = writeAudioGroup(writer, pending)
+		}
+		ticks := max(toTicks(picture.position), minTicks)
+		writer.WriteVideo(ticks, max(toTicks(picture.position+picture.CompositionOffset), ticks), picture.Keyframe, picture.Data)
+		minTicks = ticks + 1
+	}
+	for len(pending) > 0 {
+		pending = writeAudioGroup(writer, pending)
+	}
+	return writer.Bytes(), append(video.gaps, audio.gaps...), nil
+}
+
+func toTicks(position time.Duration) int64 {
+	return media.DurationToTicks(position, media.VideoTimescale)
+}
+
+// ListEvents returns the events of the segment's own entries, with their offsets in the replay.
+func (i *Input) ListEvents() []recording.Event {
+	events := []recording.Event{}
+	for _, record := range i.ownRecords {
+		for _, event := range record.Entry.Events {
+			eventTime := recording.GetEventTime(&record.Entry, event)
+			events = append(events, mp4file.NewEvent(event, eventTime, max(i.plan.Start-i.plan.Origin+eventTime.Sub(i.plan.Time), 0)))
+		}
+	}
+	return events
+}
+
+// mergeFrames returns the track's saved frames in the segment, once each and in order.
+func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
+	for _, run := range l.runs {
+		if run.Track != l.track {
+			continue
+		}
+		frames, content, err := run.Read(context.Background(), l.Input, l.channel, media.TrackConfig{Data: l.plan.AudioConfigs[run.InitVersion]})
+		if err != nil {
+			return nil, err
+		}
+		period := l.plan.Periods.Find(&run)
+		if len(frames) == 0 {
+			empty := emptyRange{
+				first: l.plan.Periods.GetPosition(period, run.FirstDecodeTime), last: l.plan.Periods.GetPosition(period, run.LastDecodeTime),
+				cause: recording.CauseNotSaved, period: period, numbers: media.FrameRange{First: run.First, End: run.First + uint64(run.Count)},
+			}
+			if errors.Is(l.slots[run.GetSlot(l.channel)].Err, replica.ErrRemoved) {
+				empty.cause = CauseExpired
+			}
+			l.emptyRanges = append(l.emptyRanges, empty)
+		}
+		for _, frame := range frames {
+			if position := l.plan.Periods.GetPosition(period, frame.DecodeTime); l.plan.Start <= position && position < l.plan.End {
+				merged = append(merged, sample{SourceFrame: frame, period: period, position: position, config: content.Config.Data})
+			}
+		}
+	}
+	// The host may have sent the frames of an empty slot again.
+	l.emptyRanges = slices.DeleteFunc(l.emptyRanges, func(empty emptyRange) bool {
+		return slices.ContainsFunc(merged, func(frame sample) bool {
+			return frame.period == empty.period && empty.numbers.First <= frame.Number && frame.Number < empty.numbers.End
+		})
+	})
+	compare := func(a, b sample) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.Number, b.Number)) }
+	slices.SortStableFunc(merged, compare)
+	return slices.CompactFunc(merged, func(a, b sample) bool { return compare(a, b) == 0 }), nil
+}
+
+func followsLoss(frames []sample, index int) bool {
+	return index > 0 && frames[index].period == frames[index-1].period && frames[index].Number != frames[index-1].Number+1
+}
+
+// findCause returns why the positions from start until end have no frame.
+func (l *trackLayout) findCause(start, end time.Duration, hasLoss bool) string {
+	for _, empty := range l.emptyRanges {
+		if empty.last >= start && empty.first < end {
+			return empty.cause
+		}
+	}
+	if l.hasLostEntries {
+		return CauseExpired
+	} else if hasLoss {
+		return recording.CauseNotSaved
+	}
+	return CauseNoMedia
+}
+
+func (l *trackLayout) addGap(start, end time.Duration, cause string) {
+	if start < end && (l.plan.Tracks.Contains(l.track) || cause != CauseNoMedia) {
+		l.gaps = append(l.gaps, recording.Gap{
+			Track: l.track, From: l.plan.Time.Add(start - l.plan.Start), To: l.plan.Time.Add(end - l.plan.Start), Offset: (start - l.plan.Origin).Seconds(), Cause: cause,
+		})
+	}
+}
+
+// layOutVideo leaves out the pictures that depend on a lost one. It takes those at the start of the segment to continue the one before.
+func (l *trackLayout) layOutVideo(frames []sample) {
+	// end follows the last picture, which may stay until stillEnd. lossCause is set while pictures cannot be decoded.
+	end, stillEnd, lossCause := l.plan.Start, l.plan.Start+minStillDuration, ""
+	var reorderOffset time.Duration
+	for index, frame := range frames {
+		if cause := l.findCause(end-defaultFrameInterval, frame.position, followsLoss(frames, index)); lossCause == "" && (followsLoss(frames, index) || index == 0 && cause == recording.CauseNotSaved) {
+			lossCause = cause
+		}
+		if lossCause != "" && !frame.Keyframe {
+			continue
+		}
+		if lossCause != "" || frame.position > stillEnd {
+			// A slate would make the pictures that depend on the last one undecodable.
+			if l.addGap(end, frame.position, cmp.Or(lossCause, l.findCause(end, frame.position, false))); frame.Keyframe {
+				l.appendSlate(end, frame.position, reorderOffset)
+			}
+		}
+		stillDuration := maxStillDuration
+		if index > 0 {
+			stillDuration = min(max(3*(frame.position-frames[index-1].position), minStillDuration), maxStillDuration)
+		}
+		if frame.Keyframe {
+			reorderOffset = frame.CompositionOffset
+		}
+		l.samples, end, stillEnd, lossCause = append(l.samples, frame), frame.position+defaultFrameInterval, frame.position+stillDuration, ""
+	}
+	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.End > stillEnd || len(l.samples) == 0 {
+		l.addGap(end, l.plan.End, cause)
+		l.appendSlate(end, l.plan.End, reorderOffset)
+	}
+}
+
+func (l *trackLayout) appendSlate(start, end, compositionOffset time.Duration) {
+	if end-start < defaultFrameInterval && len(l.samples) > 0 {
+		return
+	}
+	entry := &media.IndexEntry{Index: uint64(l.plan.Number + len(l.samples)), Start: start, Duration: end - start}
+	frames, _ := media.DecodeFrames(nil, filler.SlatePayload(entry, media.TrackSlate)) // The payload is valid.
+	for _, frame := range frames {
+		l.samples = append(l.samples, sample{
+			SourceFrame: media.SourceFrame{CompositionOffset: compositionOffset, Keyframe: frame.Keyframe, Data: frame.Data},
+			position:    media.TicksToDuration(frame.DecodeTime, media.VideoTimescale),
+		})
+	}
+}
+
+// layOutAudio gives each sample an ADTS header and its duration.
+func (l *trackLayout) layOutAudio(frames []sample) {
+	format := newAudioFormat(l.plan.AudioConfigs[l.plan.AudioVersion])
+	end := l.plan.Start
+	fillUntil := func(limit time.Duration, hasLoss bool) {
+		if limit-end < minAudioGap && !hasLoss && (len(l.samples) > 0 || len(frames) > 0) {
+			return
+		}
+		l.addGap(end, limit, l.findCause(end, limit, hasLoss))
+		silence := bitstream.AddADTSHeader(format.config, filler.SilentFrame(media.TrackConfig{Data: format.config}))
+		for ; end+format.frameDuration/2 < limit; end += format.frameDuration {
+			l.samples = append(l.samples, sample{SourceFrame: media.SourceFrame{Data: silence}, position: end, duration: format.frameDuration})
+		}
+	}
+	for index, frame := range frames {
+		if config := bitstream.ReadADTSConfig(frame.Data); config != nil {
+			frame.config = config
+		} else if frame.config != nil {
+			frame.Data = bitstream.AddADTSHeader(frame.config, frame.Data)
+		}
+		if !bitstream.HasADTSHeader(frame.Data) {
+			continue // The entry that states its format has expired.
+		} else if !slices.Equal(frame.config, format.config) {
+			format = newAudioFormat(frame.config)
+		}
+		fillUntil(frame.position, followsLoss(frames, index))
+		frame.duration = format.frameDuration
+		l.samples, end = append(l.samples, frame), frame.position+format.frameDuration
+	}
+	fillUntil(l.plan.End, slices.ContainsFunc(l.emptyRanges, func(empty emptyRange) bool { return empty.last >= end }))
+}
+
+type audioFormat struct {
+	config        []byte
+	frameDuration time.Duration
+}
+
+// newAudioFormat returns the format of the silence of a show without audio if config is not valid.
+func newAudioFormat(config []byte) audioFormat {
+	description, err := fmp4.Describe(media.TrackConfig{Track: media.TrackAudio, Data: config})
+	if err != nil {
+		return newAudioFormat(filler.SilenceConfig().Data)
+	}
+	return audioFormat{config, media.TicksToDuration(media.AudioFrameSamples, description.Timescale)}
+}
+
+// writeAudioGroup writes the first consecutive samples, and returns the others.
+func writeAudioGroup(writer *mpegts.Writer, samples []sample) []sample {
+	first := &samples[0]
+	data, count := slices.Clip(first.Data), 1
+	for ; count < min(len(samples), maxGroupedAudioFrames); count++ {
+		next := &samples[count]
+		if next.duration != first.duration || (next.position-first.position-time.Duration(count)*first.duration).Abs() > media.TimestampTolerance {
+			break
+		}
+		data = append(data, next.Data...)
+	}
+	writer.WriteAudio(toTicks(first.position), data)
+	return samples[count:]
+}
