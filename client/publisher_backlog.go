@@ -44,6 +44,8 @@ type trackQueue struct {
 	awaitsKeyframe bool
 	// savedUntil is the writtenAt of the newest saved frame.
 	savedUntil time.Duration
+	// withheldEnd is the first frame that an origin of protocol version 1 may be sent.
+	withheldEnd uint64
 }
 
 // end returns the number of the next frame to be written.
@@ -69,6 +71,8 @@ type backlog struct {
 	heldBytes int
 	// resumedAt is the writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones.
 	resumedAt time.Duration
+	// hasCurrentOrigin is true if the latest origin has protocol version 2 or later.
+	hasCurrentOrigin bool
 }
 
 func (b *backlog) isEmpty() bool { return b.bytes+b.heldBytes == 0 }

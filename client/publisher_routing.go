@@ -178,15 +178,15 @@ func (p *Publisher) selectOrigin() {
 	p.backlog.requireKeyframes()
 	p.queueDiscards(p.backlog.discardUndecodable(nil))
 	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version, IsOnNode: p.options.IsOnNode}
+	origin.sender = newSender(uint64(time.Since(p.startTime)), origin.route)
+	origin.sender.start(&p.backlog, time.Since(p.startTime))
 	for track := range p.backlog.tracks {
-		start.FirstUnacknowledged[track] = p.backlog.tracks[track].first
+		start.FirstUnacknowledged[track] = max(p.backlog.tracks[track].first, origin.sender.tracks[track].nextBacklog)
 	}
 	p.hasChangedGeneration = p.hasChangedGeneration || p.term != (publish.Term{}) && p.term.Generation != start.Term.Generation
 	if p.term = start.Term; p.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
-	origin.sender = newSender(uint64(time.Since(p.startTime)), origin.route)
-	origin.sender.start(&p.backlog, time.Since(p.startTime))
 	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
 	if isUplinkSlow {
 		// A full video window would keep audio late, and so cause the next change of origin.

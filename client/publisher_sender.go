@@ -61,12 +61,27 @@ func (t *trackSender) appendConfig(buffer []byte, lane publish.Lane, config *Tra
 // frames lately, those after them continue the show without a gap, whatever else is unsaved.
 func (s *sender) start(frames *backlog, now time.Duration) {
 	if s.startedAt = now; s.isInOrder {
+		s.withholdFrames(frames, now)
 		return
 	}
+	frames.hasCurrentOrigin = true
 	if frames.hasLostLivePoint(now) {
 		frames.resumedAt = now - resumeLag
 	}
 	s.skipFrames(frames, max(now-maxLiveLag, frames.resumedAt))
+}
+
+// withholdFrames keeps from an origin of version 1 the frames that were written while the origin had a later version.
+// It cannot tell which of them viewers have, so it would repeat the recent ones and discard the others. They wait for an upgraded origin.
+func (s *sender) withholdFrames(frames *backlog, now time.Duration) {
+	for track := range s.tracks {
+		cursors, queue := &s.tracks[track], &frames.tracks[track]
+		if frames.hasCurrentOrigin {
+			queue.withheldEnd, frames.resumedAt = queue.end(), now
+		}
+		cursors.nextHeader, cursors.nextData, cursors.nextBacklog = queue.withheldEnd, queue.withheldEnd, queue.withheldEnd
+	}
+	frames.hasCurrentOrigin = false
 }
 
 // hasLostLivePoint reports whether every track that has frames has waited maxLiveLag for an acknowledgement.

@@ -80,6 +80,31 @@ func TestOriginOfVersion1GetsEveryFrameInOrderWithoutCredit(t *testing.T) {
 	require.ElementsMatch(t, control, video)
 }
 
+func TestOriginOfVersion1GetsNoFrameThatALaterVersionMayHaveShown(t *testing.T) {
+	video := VideoTrack(0)
+	frames, lanes := fillBacklog(4, video, TrackAudio), newSender(1, currentRoute)
+	lanes.start(frames, maxLiveLag)
+	lanes.takeFrames(frames, maxLiveLag)
+	for stream := range uint64(2) {
+		lanes = newSender(2+stream, publish.Route{})
+		lanes.start(frames, maxLiveLag)
+		if stream == 0 {
+			for _, track := range []Track{video, TrackAudio} {
+				frames.add(queuedFrame{HostFrame: HostFrame{Track: track, Keyframe: true, Data: []byte{1}}, writtenAt: maxLiveLag})
+			}
+		}
+		control, data := lanes.takeFrames(frames, maxLiveLag)
+		require.Equal(t, []sentFrame{{video, 4}, {TrackAudio, 4}}, control)
+		require.Equal(t, []sentFrame{{video, 4}}, data)
+	}
+
+	lanes = newSender(4, currentRoute)
+	lanes.start(frames, time.Minute)
+	lanes.takeFrames(frames, time.Minute)
+	lanes.isResumed = true
+	require.Equal(t, 8*publish.GetBacklogCost(1000)+2*publish.GetBacklogCost(1), lanes.planCreditRequest(frames), "the next upgraded origin saves them")
+}
+
 func TestWithheldRenditionResumesAtAKeyframe(t *testing.T) {
 	top, low := VideoTrack(0), VideoTrack(1)
 	frames, lanes := fillBacklog(1, top, low), newSender(1, currentRoute)

@@ -26,7 +26,7 @@ type sellerStatus struct {
 }
 
 func (s *sellerStatus) getStatus(ctx context.Context, request browser.StatusRequest) (status browser.Status, err error) {
-	if err := s.authenticate(ctx, request.Channel, request.StreamKey); err != nil {
+	if err := s.confirmStreamKey(ctx, request.Channel, request.StreamKey); err != nil {
 		return status, err
 	}
 	origin := s.env.Self.Name

@@ -260,6 +260,25 @@ func (s *Service) authenticate(ctx context.Context, channel, streamKey string) e
 	return refusal
 }
 
+// confirmStreamKey is authenticate for an answer that no origin checks again. A node that is cut
+// off has an old record, so the channel's replicas or the registry must confirm an accepted key.
+func (s *Service) confirmStreamKey(ctx context.Context, channel, streamKey string) error {
+	if err := s.authenticate(ctx, channel, streamKey); err != nil {
+		return err
+	}
+	replicaContext, cancel := context.WithTimeout(ctx, registryTimeout)
+	defer cancel()
+	if directory.ConfirmRecord(replicaContext, s.env, channel) != nil {
+		registryContext, cancel := context.WithTimeout(ctx, registryTimeout)
+		defer cancel()
+		if _, err := s.registry.GetRevision(registryContext); err != nil {
+			return errNotReady
+		}
+	}
+	record, _ := s.env.Directory.FindChannel(channel)
+	return checkStreamKey(record, streamKey)
+}
+
 // refreshRecord makes the directory have every withdrawal of access to channel
 // that the API has confirmed. It asks the registry only if no other replica answers.
 func (s *Service) refreshRecord(ctx context.Context, channel string) error {
@@ -335,7 +354,7 @@ func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticate
 // authorizeEncoder returns the options of a publisher that reaches this node in memory and other nodes over TLS.
 func (s *Service) authorizeEncoder(ctx context.Context, request source.Request) (client.PublisherOptions, error) {
 	channel, streamKey := request.Channel, request.StreamKey
-	if err := s.authenticate(ctx, channel, streamKey); err != nil {
+	if err := s.confirmStreamKey(ctx, channel, streamKey); err != nil {
 		return client.PublisherOptions{}, err
 	}
 	s.encoders.Store(ctx.Value(encoderKey{}), channel)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -143,7 +144,7 @@ func (s *stream) updateCampaign() {
 		return
 	}
 	if s.campaign == nil {
-		s.campaign = &campaign{epoch: s.config.getNextEpoch(s.promised, s.machine.self), nonce: s.machine.random.Uint64(), startedAt: s.machine.now}
+		s.campaign = &campaign{epoch: s.selectCampaignEpoch(), nonce: s.machine.random.Uint64(), startedAt: s.machine.now}
 	}
 	flags |= s.describeStall()
 	state := s.campaign
@@ -155,6 +156,15 @@ func (s *stream) updateCampaign() {
 	s.broadcast(Message{
 		kind: typePrepare, epoch: state.epoch, nonce: state.nonce, flags: flags, index: s.log.getNextIndex(), slots: s.log.listGaps(LiveWindow),
 	})
+}
+
+// selectCampaignEpoch skips a round of epochs if a legacy replica could otherwise succeed an upgraded origin. The higher epoch wins.
+func (s *stream) selectCampaignEpoch() uint64 {
+	epoch, previousOrigin := s.config.getNextEpoch(s.promised, s.machine.self), s.findPeer(s.config.getOwner(s.promised))
+	if previousOrigin != nil && !previousOrigin.isLegacy && slices.ContainsFunc(s.peers, func(other *peer) bool { return other.isLegacy }) {
+		return s.config.getNextEpoch(epoch, s.machine.self)
+	}
+	return epoch
 }
 
 // getQuorumRoundTrip returns the round trip to the nearest peer that is not silent, or 0.

@@ -61,7 +61,7 @@ const (
 	typeReadmitted
 )
 
-type messageFlags uint16
+type messageFlags uint32
 
 const (
 	// flagHostWaiting lets a candidate replace an origin that has no show.
@@ -97,6 +97,8 @@ const (
 	flagRecoverySnapshot
 	// flagOptional says that the origin can continue, so the receiver of a typeHandOver succeeds it only if it has room.
 	flagOptional
+	// flagUpgraded says that the sender is of a release after 65ef63e.
+	flagUpgraded
 )
 
 func selectFlag(condition bool, flag messageFlags) messageFlags {

@@ -60,9 +60,12 @@ type moveState struct {
 	moveCount        int
 }
 
-// listSuccessors returns the replicas that could take over, those that the host reaches first.
+// listSuccessors returns the replicas that could take over, those that the host reaches first. A legacy one is the last resort.
 func (s *stream) listSuccessors() []*peer {
 	successors := slices.DeleteFunc(slices.Clone(s.peers), func(other *peer) bool { return other.Silent || other.Draining })
+	if !s.machine.mustGiveUpOrigins() && !s.machine.node.Leaving || slices.ContainsFunc(successors, func(other *peer) bool { return !other.isLegacy }) {
+		successors = slices.DeleteFunc(successors, func(other *peer) bool { return other.isLegacy })
+	}
 	getPosition := func(other *peer) int {
 		if position := slices.Index(s.origin.reachable, other.name); position >= 0 {
 			return position

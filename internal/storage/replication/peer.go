@@ -34,6 +34,8 @@ type PeerState struct {
 type peer struct {
 	name string
 	PeerState
+	// isLegacy reports a node of release 65ef63e. As the successor of an upgraded origin, it cannot tell which frames that has saved.
+	isLegacy bool
 	// staleUntil is when the messages that waited for the peer's return have arrived.
 	staleUntil time.Duration
 	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.

@@ -60,7 +60,7 @@ func (s *stream) send(to *peer, message Message) {
 		return
 	}
 	message.Stream, message.config.Version = s.id, s.config.Version
-	message.flags |= selectFlag(slices.ContainsFunc(message.Records, func(record Record) bool { return !s.log.isSaved(record.Slot) }), flagUnmarked)
+	message.flags |= flagUpgraded | selectFlag(slices.ContainsFunc(message.Records, func(record Record) bool { return !s.log.isSaved(record.Slot) }), flagUnmarked)
 	if message.hasTransferRate() {
 		message.index = uint64(s.machine.GetTransferRate())
 	}
@@ -116,6 +116,7 @@ func (s *stream) receive(from *peer, message *Message) {
 	if message.hasTransferRate() {
 		from.transferRate = float64(message.index)
 	}
+	from.isLegacy = !message.hasFlag(flagUpgraded) && message.kind != typeRange
 	switch message.kind {
 	case typeMarked:
 		s.handleMarked(from, message)
