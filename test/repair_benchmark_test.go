@@ -35,6 +35,14 @@ var (
 	repairPeerBinary = flag.String("repair-peer-binary", "", "release that the peers of that node run")
 )
 
+var benchmarkTopology = topology.Topology{
+	Regions: []topology.Region{{Name: "washington"}, {Name: "dallas"}, {Name: "frankfurt"}},
+	RoundTrips: []cluster.RoundTrip{
+		{From: "washington", To: "dallas", Milliseconds: 31}, {From: "washington", To: "frankfurt", Milliseconds: 91}, {From: "dallas", To: "frankfurt", Milliseconds: 123},
+	},
+	Sites: []topology.Site{{Name: "new-york", Region: "washington"}, {Name: "london", Region: "frankfurt"}},
+}
+
 // BenchmarkRepair restarts a follower on an empty disk while the shows continue. It reports the rate at which the
 // node copies the history, and the delay of live media before and during the repair. It then compares every
 // copied byte with a peer's. LIVEDGE_TEST_BINARY selects another release. Run it with -benchtime 1x.
@@ -44,18 +52,11 @@ func BenchmarkRepair(b *testing.B) {
 }
 
 func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
-	layout := topology.Topology{
-		Regions: []topology.Region{{Name: "washington"}, {Name: "dallas"}, {Name: "frankfurt"}},
-		RoundTrips: []cluster.RoundTrip{
-			{From: "washington", To: "dallas", Milliseconds: 31}, {From: "washington", To: "frankfurt", Milliseconds: 91}, {From: "dallas", To: "frankfurt", Milliseconds: 123},
-		},
-		Sites: []topology.Site{{Name: "new-york", Region: "washington"}, {Name: "london", Region: "frankfurt"}},
-	}
 	binary, err := buildBinary()
 	require.NoError(b, err)
 	nodeBinary := filepath.Join(b.TempDir(), "livedge")
 	require.NoError(b, os.Symlink(binary, nodeBinary))
-	running, err := launcher.Start(b.Context(), launcher.Options{Binary: nodeBinary, Topology: layout, StateDirectory: b.TempDir()})
+	running, err := launcher.Start(b.Context(), launcher.Options{Binary: nodeBinary, Topology: benchmarkTopology, StateDirectory: b.TempDir()})
 	require.NoError(b, err)
 	defer running.Stop()
 	repaired, _ := running.FindNode("dallas-regional-0")
@@ -72,7 +73,7 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 
 	// The scenario has no fault, so its viewers must keep every promise throughout.
 	scenario, err := json.Marshal(map[string]any{
-		"topology": layout, "warmup": "4s", "duration": (*repairHistory + *repairTimeout).String(), "read_back_share": 0.001,
+		"topology": benchmarkTopology, "warmup": "4s", "duration": (*repairHistory + *repairTimeout).String(), "read_back_share": 0.001,
 		"channels": []any{map[string]any{"count": channelCount, "ladder_kbps": ladder, "send_interval": "100ms", "regions": []string{"washington", "frankfurt"}}},
 		"viewers":  []any{map[string]any{"count": 24, "ramp": "2s", "popularity": map[string]any{"distribution": "uniform"}}},
 	})
@@ -120,17 +121,16 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 		}
 		return worst
 	}
-	// The mean time from the creation of an entry until it is saved has no playout buffer to hide a delay.
+	// The mean time from the creation of an entry until it is saved has no pbenchmarkTopology buffer to hide a delay.
 	getSaveTime := func(start, end map[string]float64) float64 {
 		const sum, count = `livedge_replica_save_seconds_sum{log="media"}`, `livedge_replica_save_seconds_count{log="media"}`
 		return 1000 * (end[sum] - start[sum]) / (end[count] - start[count])
 	}
-	const cpu = "process_cpu_seconds_total"
 	for unit, value := range map[string]float64{
 		"ns/op": 0, "MB/s": float64(copiedBytes) / 1e6 / duration.Seconds(), "s": duration.Seconds(), "copied-MB": float64(copiedBytes) / 1e6, "lost-MB": float64(lostBytes) / 1e6,
 		"p99-before-ms": findWorst(lossSecond-baselineSeconds, lossSecond-1), "p99-during-ms": findWorst(lossSecond-1, lossSecond+int(duration.Seconds())+1),
 		"save-before-ms": getSaveTime(baselineStart, baselineEnd), "save-during-ms": getSaveTime(repairStart, repairEnd),
-		"cores-before": (baselineEnd[cpu] - baselineStart[cpu]) / baselineSeconds, "cores-during": (repairEnd[cpu] - repairStart[cpu]) / readySeconds,
+		"cores-before": (baselineEnd[cpuMetric] - baselineStart[cpuMetric]) / baselineSeconds, "cores-during": (repairEnd[cpuMetric] - repairStart[cpuMetric]) / readySeconds,
 	} {
 		b.ReportMetric(value, unit)
 	}

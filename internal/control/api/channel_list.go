@@ -102,7 +102,7 @@ func (s *Server) listChannels(w http.ResponseWriter, r *http.Request) error {
 	if err := refresh.Wait(); err != nil {
 		return err
 	}
-	matches, unknownCount := query.selectChannels(s.env.Directory.ChangesSince(0).Channels, activity.DescribeChannel)
+	matches, unknownCount := query.selectChannels(s.env.Directory.ListChannels(), activity.DescribeChannel)
 	type element struct {
 		channelResponse
 		controller.ChannelActivity

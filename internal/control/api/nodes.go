@@ -68,10 +68,8 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 // listReplicaSets returns the set of every generation, by channel ID.
 func (s *Server) listReplicaSets() map[string][]cluster.ReplicaSet {
 	sets := map[string][]cluster.ReplicaSet{}
-	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
-		if !channel.Deleted {
-			sets[channel.ID] = append([]cluster.ReplicaSet{channel.ReplicaSet}, channel.EarlierSets...)
-		}
+	for _, channel := range s.env.Directory.ListChannels() {
+		sets[channel.ID] = append([]cluster.ReplicaSet{channel.ReplicaSet}, channel.EarlierSets...)
 	}
 	return sets
 }

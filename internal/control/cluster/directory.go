@@ -3,10 +3,18 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+)
+
+const (
+	// maxCachedCount exceeds the number of channels that a node uses at once.
+	maxCachedCount = 16_384
+	// PageSize is the largest number of channels in a Page.
+	PageSize = 2048
 )
 
 // Update is a set of registry changes. Channels and settings are never
@@ -40,10 +48,11 @@ type Setting struct {
 // Directory is a node's copy of the registry. Reads never wait for the network.
 type Directory struct {
 	members atomic.Pointer[Members]
-	// channels, which maps an ID to its *Channel, and revision change only under mutex.
-	// The media path reads them without it, because each writer would stop all readers.
-	channels sync.Map
-	revision atomic.Int64
+	// cache maps an ID that was looked up to its *Channel, and cachedCount counts the additions to it.
+	// The media path reads cache and revision without mutex, because each writer would stop all readers.
+	cache       sync.Map
+	cachedCount atomic.Int64
+	revision    atomic.Int64
 	// currentUntil is nil in a directory that follows no source.
 	currentUntil atomic.Pointer[time.Time]
 
@@ -56,7 +65,7 @@ type Directory struct {
 
 // NewDirectory returns a directory at revision 0 with no channels.
 func NewDirectory(membership Membership) *Directory {
-	directory := &Directory{settings: map[string]Setting{}, changed: make(chan struct{})}
+	directory := &Directory{changeLog: newChangeLog(), settings: map[string]Setting{}, changed: make(chan struct{})}
 	directory.members.Store(NewMembers(membership))
 	return directory
 }
@@ -66,9 +75,21 @@ func (d *Directory) Members() *Members { return d.members.Load() }
 
 // findRecord returns the record of id, even a tombstone, or nil.
 func (d *Directory) findRecord(id string) *Channel {
-	value, _ := d.channels.Load(id)
-	channel, _ := value.(*Channel)
-	return channel
+	if cached, found := d.cache.Load(id); found {
+		return cached.(*Channel)
+	}
+	// The lock keeps a record that Apply replaces out of the cache.
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	channel := d.changeLog.findRecord(id)
+	if channel == nil {
+		return nil
+	}
+	if d.cachedCount.Add(1)%maxCachedCount == 0 {
+		d.cache.Clear()
+	}
+	cached, _ := d.cache.LoadOrStore(id, channel)
+	return cached.(*Channel)
 }
 
 // FindChannel returns the channel called id, unless it is unknown or deleted.
@@ -144,33 +165,82 @@ func (d *Directory) Changed() <-chan struct{} {
 // ChangesSince returns everything newer than revision, tombstones included.
 // ChangesSince(0) is the whole directory. Its cost is that of the changes.
 func (d *Directory) ChangesSince(revision int64) Update {
+	return d.readPage(Cursor{Revision: revision}, math.MaxInt).Update
+}
+
+// ListChannels returns the channels that are not deleted.
+func (d *Directory) ListChannels() []*Channel {
 	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	update := Update{Revision: d.Revision()}
-	if d.membershipRevision > revision {
-		update.Membership, update.MembershipRevision = &d.Members().Membership, d.membershipRevision
-	}
-	update.Channels = d.changeLog.listSince(revision)
-	for _, setting := range d.settings {
-		if setting.Revision > revision {
-			update.Settings = append(update.Settings, setting)
+	list, _ := d.changeLog.listAfter(0, "", math.MaxInt)
+	d.mutex.RUnlock()
+	list.records = slices.DeleteFunc(list.records, packedChannel.isDeleted)
+	return list.unpack()
+}
+
+// Cursor is a position in a directory's changes. The zero value is their start.
+type Cursor struct {
+	// Revision and ID are those of the last record that was read. An empty ID stands for all records of Revision.
+	Revision int64  `json:"revision"`
+	ID       string `json:"id,omitempty"`
+	// FinalRevision, if ID is set, is the directory's revision at the first page. A record that
+	// arrives later may be behind the cursor, so the last page is complete only up to this revision.
+	FinalRevision int64 `json:"final_revision,omitempty"`
+}
+
+// Page is a part of the changes after a Cursor. The first has the membership and the settings. Only the last has a Revision.
+type Page struct {
+	Update Update `json:"update,omitzero"`
+	Next   Cursor `json:"next"`
+}
+
+// HasMore reports whether c is between two pages of one set of changes.
+func (c Cursor) HasMore() bool { return c.ID != "" }
+
+// ReadPage is ChangesSince for at most PageSize channels, so that no reader holds all records.
+func (d *Directory) ReadPage(cursor Cursor) Page { return d.readPage(cursor, PageSize) }
+
+func (d *Directory) readPage(cursor Cursor, limit int) Page {
+	var update Update
+	d.mutex.RLock()
+	list, hasMore := d.changeLog.listAfter(cursor.Revision, cursor.ID, limit)
+	if !cursor.HasMore() {
+		if cursor.FinalRevision = d.Revision(); d.membershipRevision > cursor.Revision {
+			update.Membership, update.MembershipRevision = &d.Members().Membership, d.membershipRevision
+		}
+		for _, setting := range d.settings {
+			if setting.Revision > cursor.Revision {
+				update.Settings = append(update.Settings, setting)
+			}
 		}
 	}
-	return update
+	d.mutex.RUnlock()
+	if update.Channels = list.unpack(); hasMore {
+		last := update.Channels[limit-1]
+		return Page{update, Cursor{last.Revision, last.ID, cursor.FinalRevision}}
+	}
+	update.Revision = cursor.FinalRevision
+	return Page{update, Cursor{Revision: cursor.FinalRevision}}
 }
 
 // Apply stores each element of update that is newer than the directory's.
-func (d *Directory) Apply(update Update) {
+func (d *Directory) Apply(update Update) { d.apply(update, true) }
+
+// ApplyPage is Apply for a Page of another directory. Watchers get the channels after the last one.
+func (d *Directory) ApplyPage(page Page) {
+	d.apply(page.Update, !page.Next.HasMore() || page.Update.Membership != nil)
+}
+
+func (d *Directory) apply(update Update, wakesWatchers bool) {
+	channels := slices.SortedStableFunc(slices.Values(update.Channels), compareRecords)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if update.Membership != nil && update.MembershipRevision > d.membershipRevision {
 		d.membershipRevision = update.MembershipRevision
 		d.members.Store(NewMembers(*update.Membership))
 	}
-	for _, channel := range slices.SortedStableFunc(slices.Values(update.Channels), compareRevisions) {
-		if current := d.findRecord(channel.ID); current == nil || channel.Revision > current.Revision {
-			d.channels.Store(channel.ID, channel)
-			d.changeLog.replace(current, channel)
+	for _, channel := range channels {
+		if d.changeLog.add(channel) {
+			d.cache.Delete(channel.ID)
 		}
 	}
 	for _, setting := range update.Settings {
@@ -178,9 +248,10 @@ func (d *Directory) Apply(update Update) {
 			d.settings[setting.Key] = setting
 		}
 	}
-	d.revision.Store(max(d.Revision(), update.Revision))
-	close(d.changed)
-	d.changed = make(chan struct{})
+	if d.revision.Store(max(d.Revision(), update.Revision)); wakesWatchers {
+		close(d.changed)
+		d.changed = make(chan struct{})
+	}
 }
 
 // WaitUntil blocks until condition holds, evaluating it after each change, and
@@ -199,14 +270,16 @@ func (d *Directory) WaitUntil(ctx context.Context, condition func() bool) bool {
 	}
 }
 
-// Watch calls onUpdate with the whole directory and then with each later
+// Watch calls onUpdate with the pages of the whole directory and then with each later
 // change, until ctx ends. An element may be reported more than once.
 func (d *Directory) Watch(ctx context.Context, onUpdate func(Update)) {
-	for revision := int64(0); ; {
+	for cursor := (Cursor{}); ; {
 		changed := d.Changed()
-		update := d.ChangesSince(revision)
-		revision = update.Revision
-		onUpdate(update)
+		for hasMore := true; hasMore; hasMore = cursor.HasMore() && ctx.Err() == nil {
+			page := d.ReadPage(cursor)
+			cursor = page.Next
+			onUpdate(page.Update)
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -128,7 +128,7 @@ type Hub struct {
 
 	// Only Tick uses these: what the streams last saw of the directory and the plan, and where a tick starts.
 	members   *cluster.Members
-	revision  int64
+	cursor    cluster.Cursor
 	plan      *plan.Plan
 	tickCount int
 
@@ -214,18 +214,14 @@ func (h *Hub) Tick() {
 // followDirectory passes the directory's changes to the standbys and to the streams that they concern.
 func (h *Hub) followDirectory(now time.Time) {
 	if members := h.Directory.Members(); members != h.members {
-		h.members, h.revision = members, 0
+		h.members = members
 		h.standbys.reset(members)
 		h.shouldWakeAll.Store(true)
 	}
-	if h.revision == h.Directory.Revision() {
-		return
-	}
-	changes := h.Directory.ChangesSince(h.revision)
-	h.revision = changes.Revision
-	slices.SortFunc(changes.Channels, func(a, b *cluster.Channel) int { return cmp.Compare(a.ID, b.ID) })
-	for _, channel := range changes.Channels {
+	for _, channel := range h.readChanges(&h.standbys.cursor) {
 		h.standbys.addChannel(h.members, channel)
+	}
+	for _, channel := range h.readChanges(&h.cursor) {
 		if s := h.lockStream([]byte(channel.ID), now); s != nil {
 			for _, sub := range s.subscribers {
 				sub.updateShedKey()
@@ -234,6 +230,17 @@ func (h *Hub) followDirectory(now time.Time) {
 			s.mutex.Unlock()
 		}
 	}
+}
+
+// readChanges returns the next page of changed channels after cursor, ordered by ID, and advances cursor.
+func (h *Hub) readChanges(cursor *cluster.Cursor) []*cluster.Channel {
+	if !cursor.HasMore() && cursor.Revision == h.Directory.Revision() {
+		return nil
+	}
+	page := h.Directory.ReadPage(*cursor)
+	*cursor = page.Next
+	slices.SortFunc(page.Update.Channels, func(a, b *cluster.Channel) int { return cmp.Compare(a.ID, b.ID) })
+	return page.Update.Channels
 }
 
 // Drain asks every subscriber to move to another node, and serves it until it

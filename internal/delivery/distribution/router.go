@@ -55,11 +55,15 @@ type router struct {
 // listCandidates returns the nodes that may feed channel to this one. parent,
 // unless empty, is a node of the site that the owner has named.
 func (r *router) listCandidates(channel, parent string) []candidate {
-	members := r.directory.Members()
 	var replicas []string
 	if record, found := r.directory.FindChannel(channel); found {
 		replicas = getLiveReplicas(record)
 	}
+	return r.listCandidatesForReplicas(channel, parent, replicas)
+}
+
+func (r *router) listCandidatesForReplicas(channel, parent string, replicas []string) []candidate {
+	members := r.directory.Members()
 	if r.tier == TierRelay {
 		return r.listReplicas(members, replicas)
 	}

@@ -23,6 +23,8 @@ type standbySet struct {
 	// openCount of names have had a message since keptAliveAt.
 	openCount   int
 	keptAliveAt time.Time
+	// cursor is after the channels that were added.
+	cursor cluster.Cursor
 }
 
 func (s *standbySet) refresh(now time.Time) {
@@ -52,7 +54,7 @@ func (s *standbySet) watchRelays(count int, now time.Time) {
 	s.watched = s.watched[:count]
 }
 
-// reset forgets all standbys but the relays of an edge. The caller then adds every channel.
+// reset forgets all standbys but the relays of an edge. It then adds every channel again, a page in each tick.
 func (s *standbySet) reset(members *cluster.Members) {
 	h := s.hub
 	s.watchRelays(0, time.Time{})
@@ -69,7 +71,7 @@ func (s *standbySet) addChannel(members *cluster.Members, channel *cluster.Chann
 		h.Tier == TierRelay && findHomeRelay(members.InRegion(cluster.RoleRegional, h.Self.Region), channel.ID, getLiveReplicas(channel)) != h.Self.Name {
 		return
 	}
-	candidates := h.router.listCandidates(channel.ID, "")
+	candidates := h.router.listCandidatesForReplicas(channel.ID, "", getLiveReplicas(channel))
 	if len(candidates) > 0 && candidates[0].depth > 0 {
 		candidates = candidates[:1]
 	}

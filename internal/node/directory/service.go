@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	methodPoll = "directory.poll"
+	// methodPoll returns all changes in one response. Earlier releases have no methodPollPage.
+	methodPoll     = "directory.poll"
+	methodPollPage = "directory.poll_page"
 	// pollTimeout is how long a source holds a poll when nothing changes.
 	pollTimeout = 2 * time.Second
 	// transferTimeout allows for the start of a response on a slow link.
@@ -36,7 +38,7 @@ const (
 )
 
 type pollResponse struct {
-	Update cluster.Update `json:"update,omitzero"`
+	cluster.Page
 	// Connected reports that the source itself gets changes from a registry quorum.
 	Connected bool `json:"connected,omitempty"`
 }
@@ -62,6 +64,7 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 	}
 	s := &Service{env: env, checkRegistry: checkRegistry, file: file}
 	transport.Serve(env.Transport, methodPoll, s.handlePoll)
+	transport.Serve(env.Transport, methodPollPage, s.handlePollPage)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
 	transport.Serve(env.Transport, methodPutMembership, s.handlePutMembership)
@@ -100,6 +103,21 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) handlePoll(ctx context.Context, from string, revision int64) (pollResponse, error) {
+	return s.answerPoll(ctx, from, revision, func() cluster.Page { return cluster.Page{Update: s.env.Directory.ChangesSince(revision)} }), nil
+}
+
+func (s *Service) handlePollPage(ctx context.Context, from string, cursor cluster.Cursor) (pollResponse, error) {
+	revision := cursor.Revision
+	if cursor.HasMore() {
+		if revision = -1; s.env.Directory.Revision() < cursor.FinalRevision {
+			return pollResponse{}, fmt.Errorf("final_revision %d is newer than this directory's revision %d", cursor.FinalRevision, s.env.Directory.Revision())
+		}
+	}
+	return s.answerPoll(ctx, from, revision, func() cluster.Page { return s.env.Directory.ReadPage(cursor) }), nil
+}
+
+// answerPoll waits until the directory is newer than revision, and then has the result of readChanges in its response.
+func (s *Service) answerPoll(ctx context.Context, from string, revision int64, readChanges func() cluster.Page) pollResponse {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	isEdge := s.env.Transport.FindRole(from) == cluster.RoleEdge
@@ -107,13 +125,32 @@ func (s *Service) handlePoll(ctx context.Context, from string, revision int64) (
 	s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > revision || s.isConnected() != wasConnected })
 	response := pollResponse{Connected: s.isConnected()}
 	if s.env.Directory.Revision() > revision {
-		response.Update = s.env.Directory.ChangesSince(revision)
+		response.Page = readChanges()
 	}
 	if isEdge {
-		// The setting has a secret, which only regional nodes and the API need.
+		// The setting has a secret, which only regional nodes and the API need. No edge checks a stream key.
 		response.Update.Settings = slices.DeleteFunc(response.Update.Settings, func(setting cluster.Setting) bool { return setting.Key == cluster.WebhookSettingKey })
+		for _, channel := range response.Update.Channels {
+			channel.StreamKeyHash = ""
+		}
 	}
-	return response, nil
+	return response
+}
+
+// pollSource applies all changes that the node called name has, and returns its last response.
+func (s *Service) pollSource(ctx context.Context, name string) (pollResponse, error) {
+	for cursor := (cluster.Cursor{Revision: s.env.Directory.Revision()}); ; {
+		response, err := transport.Download[cluster.Cursor, pollResponse](ctx, s.env.Transport, name, methodPollPage, cursor, transferTimeout)
+		if err != nil && transport.IgnoreUnknownMethod(err) == nil {
+			response, err = transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, s.env.Directory.Revision(), transferTimeout)
+		}
+		if cursor = response.Next; response.Update.Revision > 0 || cursor.HasMore() {
+			s.env.Directory.ApplyPage(response.Page)
+		}
+		if !cursor.HasMore() {
+			return response, err
+		}
+	}
 }
 
 func (s *Service) hasQuorum() bool { return s.checkRegistry != nil && s.checkRegistry() == nil }
@@ -137,12 +174,9 @@ func (s *Service) followSources(ctx context.Context) {
 			sourceIndex = 0
 		}
 		source := sources[sourceIndex%len(sources)]
-		response, err := transport.Download[int64, pollResponse](ctx, s.env.Transport, source.Name, methodPoll, s.env.Directory.Revision(), transferTimeout)
+		response, err := s.pollSource(ctx, source.Name)
 		if refusal, isRemote := errors.AsType[*transport.RemoteError](err); err == nil || isRemote && refusal.IsRefusal {
 			s.refusal.Store(refusal)
-		}
-		if response.Update.Revision > 0 {
-			s.env.Directory.Apply(response.Update)
 		}
 		// Only a member with a quorum counts, so that other nodes cannot confirm each other.
 		s.connected.Store(response.Connected && source.Role == cluster.RoleRegistry && s.checkRegistry == nil)

@@ -15,6 +15,8 @@ const (
 	// closeDelay is how long a channel that an operator has ended stays open for
 	// its viewers, so that they get the last saved entries and the events in them.
 	closeDelay = 1500 * time.Millisecond
+	// closeTimeLifetime is the time after its end from which a channel is closed without an element of Service.closeTimes.
+	closeTimeLifetime = 5 * time.Minute
 	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track.
 	maxDeferredPuts = 200
 	// recordTimeout limits one attempt to get a newer record from the channel's replicas.
@@ -110,24 +112,35 @@ func (c *channel) explainEndOfShow() push.EndReason {
 
 // updateCloseTime applies a change of record in the directory.
 func (s *Service) updateCloseTime(record *cluster.Channel) {
-	if record.Ended && !record.Deleted {
-		s.closeTimes.LoadOrStore(record.ID, time.Now().Add(closeDelay))
-	} else {
+	if !record.Ended || record.Deleted || s.hasEndedLongAgo(record) {
 		s.closeTimes.Delete(record.ID)
+	} else if _, isKnown := s.closeTimes.LoadOrStore(record.ID, time.Now().Add(closeDelay)); !isKnown {
+		id := record.ID
+		time.AfterFunc(2*closeTimeLifetime, func() {
+			if latest := s.env.Directory.GetChannelRecord(id); s.hasEndedLongAgo(&latest) {
+				s.closeTimes.Delete(id)
+			}
+		})
 	}
 }
 
-// getTimeUntilClose returns what remains of closeDelay for the ended channel id.
-func (s *Service) getTimeUntilClose(id string) time.Duration {
-	if closeTime, found := s.closeTimes.Load(id); found {
+func (s *Service) hasEndedLongAgo(record *cluster.Channel) bool {
+	return !record.EndedAt.IsZero() && s.env.Transport.Now().Sub(record.EndedAt) > closeTimeLifetime
+}
+
+// getTimeUntilClose returns what remains of closeDelay for the ended channel of record.
+func (s *Service) getTimeUntilClose(record *cluster.Channel) time.Duration {
+	if closeTime, found := s.closeTimes.Load(record.ID); found {
 		return time.Until(closeTime.(time.Time))
+	} else if s.hasEndedLongAgo(record) {
+		return 0
 	}
 	return closeDelay // The record has yet to reach updateCloseTime.
 }
 
 func (c *channel) applyClosure(record *cluster.Channel) {
 	c.isEnded.Store(record.Ended)
-	delay := c.service.getTimeUntilClose(c.id)
+	delay := c.service.getTimeUntilClose(record)
 	if record.Deleted || !record.Ended || delay <= 0 {
 		c.next.isClosed, c.closeTimer = record.Deleted || record.Ended, nil
 		return

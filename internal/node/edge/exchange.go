@@ -186,7 +186,7 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	record, found := e.service.env.Directory.FindChannel(id)
 	_, isReconnect := findParameter(request.Query, "from")
 	isNewJoin := e.resource.isEntryPoint() && !isReconnect
-	isClosed := found && record.Ended && e.resource != resourceEvents && (isNewJoin || e.service.getTimeUntilClose(id) <= 0)
+	isClosed := found && record.Ended && e.resource != resourceEvents && (isNewJoin || e.service.getTimeUntilClose(record) <= 0)
 	switch {
 	case (!found || isClosed) && !e.service.hasCurrentDirectory():
 		return failureStaleDirectory

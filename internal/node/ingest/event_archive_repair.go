@@ -161,8 +161,8 @@ func (r *archiveRepair) mayHaveLostEvents(channel string) bool {
 // listChannels returns the channels whose events this node must have, and forgets the copies of the others.
 func (r *archiveRepair) listChannels() map[string]*cluster.Channel {
 	records := map[string]*cluster.Channel{}
-	for _, record := range r.env.Directory.ChangesSince(0).Channels {
-		if !record.Deleted && (slices.Contains(listVoters(record), r.env.Self.Name) || r.mayHaveLostEvents(record.ID)) {
+	for _, record := range r.env.Directory.ListChannels() {
+		if slices.Contains(listVoters(record), r.env.Self.Name) || r.mayHaveLostEvents(record.ID) {
 			records[record.ID] = record
 		}
 	}
@@ -272,8 +272,8 @@ func (r *archiveRepair) checkReady() error {
 		return nil
 	}
 	hasBaseline := r.replicas.HasBaseline()
-	for _, record := range r.env.Directory.ChangesSince(0).Channels {
-		if record.Deleted || !r.mayHaveLostEvents(record.ID) {
+	for _, record := range r.env.Directory.ListChannels() {
+		if !r.mayHaveLostEvents(record.ID) {
 			continue
 		}
 		for _, peer := range r.listUncopiedPeers(record.ID) {

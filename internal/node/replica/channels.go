@@ -72,7 +72,13 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	if previous != nil && previous.Revision >= channel.Revision {
 		return
 	}
-	s.channels[channel.ID] = channel
+	// s.channels has no tombstones, so the directory shows whether a deletion has overtaken channel.
+	if previous == nil && !channel.Deleted && findFirstStream(new(s.env.Directory.GetChannelRecord(channel.ID))).Generation > channel.Generation {
+		return
+	}
+	if s.channels[channel.ID] = channel; channel.Deleted {
+		delete(s.channels, channel.ID)
+	}
 	previousSets, sets := listReplicaSets(previous), listReplicaSets(channel)
 	hasGeneration := func(sets []cluster.ReplicaSet, generation uint32) bool {
 		return slices.ContainsFunc(sets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
@@ -172,9 +178,10 @@ func (s *Service) setBaseline() {
 	s.lock()
 	defer s.unlock()
 	isHeld := map[string]bool{}
-	for _, channel := range s.env.Directory.ChangesSince(0).Channels {
-		s.applyChannel(channel)
-		isHeld[channel.ID] = IsHolder(channel, s.env.Self.Name)
+	for _, channel := range s.env.Directory.ListChannels() {
+		if s.applyChannel(channel); IsHolder(channel, s.env.Self.Name) {
+			isHeld[channel.ID] = true
+		}
 	}
 	s.baselineChannels.Store(&isHeld)
 	s.hasBaseline, s.unlistedStreams = true, s.findUnlistedStreams()

@@ -161,7 +161,7 @@ func (o *Origin) SetReachable(nodes []string) {
 	o.withLock(func(s *Service) {
 		home := ""
 		for _, name := range nodes {
-			if node, _ := s.env.Directory.Members().FindNode(name); node.Region == s.channels[o.Channel()].Region && !node.Draining {
+			if node, _ := s.env.Directory.Members().FindNode(name); s.isCurrent(o.stream) && node.Region == s.channels[o.Channel()].Region && !node.Draining {
 				home = name
 			}
 		}

@@ -98,7 +98,7 @@ type Service struct {
 	streaming *streaming.Machine
 	// isChannelRepaired is the argument of SetRepairCheck.
 	isChannelRepaired func(channel string) bool
-	// channels has the last applied record of each channel.
+	// channels has the last applied record of each channel that is not deleted.
 	channels map[string]*cluster.Channel
 	// members is the membership whose regional nodes the machine has.
 	members *cluster.Members

@@ -22,6 +22,7 @@ var Permissions = transport.Permissions{
 	Methods: map[string][]cluster.Role{
 		"health.check":               apiRoles,
 		"directory.poll":             allRoles,
+		"directory.poll_page":        allRoles,
 		"directory.get_record":       allRoles,
 		"directory.put_record":       apiRoles,
 		"directory.put_membership":   apiRoles,

@@ -51,6 +51,8 @@ type Machine struct {
 	deferredBytes int
 	peers         map[string]*peer
 	streams       map[StreamID]*stream
+	// firstGenerations has a lower bound of the generations in streams, for each of their channels.
+	firstGenerations map[string]uint32
 	// otherNodes has every other regional node of the cluster.
 	otherNodes []*peer
 	// order has the streams in a deterministic order.
@@ -62,7 +64,7 @@ type Machine struct {
 func NewMachine(self string, seed uint64, effects Effects) *Machine {
 	return &Machine{
 		self: self, effects: effects, process: seed, loadState: newLoadState(), moveLimits: newMoveLimits(), random: rand.New(rand.NewPCG(seed, 0)),
-		peers: map[string]*peer{}, streams: map[StreamID]*stream{},
+		peers: map[string]*peer{}, streams: map[StreamID]*stream{}, firstGenerations: map[string]uint32{},
 	}
 }
 
@@ -72,6 +74,9 @@ func (m *Machine) getOrAddStream(id StreamID) *stream {
 			machine: m, id: id, log: newSlotLog(id.Generation), confirmationState: newConfirmationState(), sweepAt: m.now + m.drawDelay(sweepInterval),
 		}
 		m.order = append(m.order, m.streams[id])
+		if first, found := m.firstGenerations[id.Channel]; !found || id.Generation < first {
+			m.firstGenerations[id.Channel] = id.Generation
+		}
 	}
 	return m.streams[id]
 }
@@ -101,11 +106,17 @@ func (m *Machine) Configure(id StreamID, config Config, isNew bool) {
 
 // RemoveBefore forgets the earlier generations of the channel of first, which will never be used again.
 func (m *Machine) RemoveBefore(first StreamID) {
+	if generation, found := m.firstGenerations[first.Channel]; !found || generation >= first.Generation {
+		return
+	}
+	delete(m.firstGenerations, first.Channel)
 	isObsolete := func(s *stream) bool { return s.id.Generation < first.Generation && s.id.Channel == first.Channel }
 	for _, s := range m.order {
 		if isObsolete(s) {
 			s.stepDown()
 			delete(m.streams, s.id)
+		} else if s.id.Channel == first.Channel {
+			m.firstGenerations[first.Channel] = first.Generation
 		}
 	}
 	m.order = slices.DeleteFunc(m.order, isObsolete)
