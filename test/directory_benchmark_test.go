@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -22,9 +23,10 @@ import (
 )
 
 var (
-	liveChannelCount = flag.Int("live-channels", 2000, "number of shows in BenchmarkDirectory, of which a fifth run in BenchmarkRestart")
-	heldChannelCount = flag.Int("held-channels", 20_000, "number of idle channels that the regional nodes of BenchmarkDirectory/held replicate")
-	restartHistory   = flag.Duration("restart-history", 20*time.Second, "shorter history of BenchmarkRestart")
+	totalChannelCount = flag.Int("total-channels", 500_000, "number of channels in BenchmarkDirectory/deleted and /idle")
+	liveChannelCount  = flag.Int("live-channels", 2000, "number of shows in BenchmarkDirectory, of which a fifth run in BenchmarkRestart")
+	heldChannelCount  = flag.Int("held-channels", 20_000, "number of idle channels that the regional nodes of BenchmarkDirectory/held replicate")
+	restartHistory    = flag.Duration("restart-history", 20*time.Second, "shorter history of BenchmarkRestart")
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 // BenchmarkDirectory measures a key replacement and the nodes' memory during shows, beside channels that have
 // none: deleted ones, idle ones with their replicas on other nodes, and idle ones on the cluster's three. Run it with -benchtime 1x.
 func BenchmarkDirectory(b *testing.B) {
-	otherCount := 500_000 - *liveChannelCount
+	otherCount := *totalChannelCount - *liveChannelCount
 	b.Run("empty", func(b *testing.B) { benchmarkDirectory(b, 0, nil) })
 	b.Run("deleted", func(b *testing.B) {
 		benchmarkDirectory(b, otherCount, func(channel *cluster.Channel) {
@@ -85,7 +87,7 @@ func startWithChannels(b *testing.B, count int, change func(*cluster.Channel)) *
 // startShows returns once each of channelCount hosts publishes audio and one small rendition. They continue until the benchmark ends.
 func startShows(b *testing.B, running *launcher.Cluster, channelCount int) {
 	scenario, err := json.Marshal(map[string]any{
-		"topology": benchmarkTopology, "warmup": "10s", "duration": "1h", "probes_per_second": 0,
+		"topology": benchmarkTopology, "warmup": "10s", "duration": "1h",
 		"channels": []any{map[string]any{"count": channelCount, "ladder_kbps": []int{32}, "audio_kbps": 16, "frame_rate": 15, "send_interval": "100ms"}},
 		"viewers":  []any{map[string]any{"count": 20, "ramp": "2s", "popularity": map[string]any{"distribution": "uniform"}}},
 	})
@@ -94,12 +96,16 @@ func startShows(b *testing.B, running *launcher.Cluster, channelCount int) {
 	require.NoError(b, os.WriteFile(scenarioPath, scenario, 0o600))
 	binary, _ := buildBinary()
 	load := exec.Command(binary, "bench", scenarioPath, "--cluster", running.StateDirectory, "--quiet")
+	var output bytes.Buffer
+	load.Stderr = &output
 	require.NoError(b, load.Start())
 	b.Cleanup(func() {
 		require.NoError(b, load.Process.Signal(os.Interrupt))
-		_ = load.Wait() // An interrupted run fails.
+		if err := load.Wait(); b.Failed() {
+			b.Logf("livedge bench: %v\n%s", err, &output)
+		}
 	})
-	require.Eventually(b, func() bool { return sumRegionalMetrics(running)["livedge_ingest_shows"] >= float64(channelCount) }, 3*time.Minute, 250*time.Millisecond)
+	require.Eventually(b, func() bool { return sumRegionalMetrics(running)["livedge_replica_origins"] >= float64(channelCount) }, 3*time.Minute, 250*time.Millisecond)
 }
 
 func benchmarkDirectory(b *testing.B, count int, change func(*cluster.Channel)) {

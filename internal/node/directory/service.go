@@ -17,6 +17,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
@@ -39,6 +40,8 @@ const (
 
 type pollResponse struct {
 	cluster.Page
+	// CompressedChannels replaces Update.Channels in a full page, in the encoding of statefile.
+	CompressedChannels []byte `json:"compressed_channels,omitempty"`
 	// Connected reports that the source itself gets changes from a registry quorum.
 	Connected bool `json:"connected,omitempty"`
 }
@@ -106,14 +109,18 @@ func (s *Service) handlePoll(ctx context.Context, from string, revision int64) (
 	return s.answerPoll(ctx, from, revision, func() cluster.Page { return cluster.Page{Update: s.env.Directory.ChangesSince(revision)} }), nil
 }
 
-func (s *Service) handlePollPage(ctx context.Context, from string, cursor cluster.Cursor) (pollResponse, error) {
+func (s *Service) handlePollPage(ctx context.Context, from string, cursor cluster.Cursor) (response pollResponse, err error) {
 	revision := cursor.Revision
 	if cursor.HasMore() {
 		if revision = -1; s.env.Directory.Revision() < cursor.FinalRevision {
 			return pollResponse{}, fmt.Errorf("final_revision %d is newer than this directory's revision %d", cursor.FinalRevision, s.env.Directory.Revision())
 		}
 	}
-	return s.answerPoll(ctx, from, revision, func() cluster.Page { return s.env.Directory.ReadPage(cursor) }), nil
+	if response = s.answerPoll(ctx, from, revision, func() cluster.Page { return s.env.Directory.ReadPage(cursor) }); response.Next.HasMore() {
+		response.CompressedChannels, err = statefile.Encode(response.Update.Channels)
+		response.Update.Channels = nil
+	}
+	return response, err
 }
 
 // answerPoll waits until the directory is newer than revision, and then has the result of readChanges in its response.
@@ -143,6 +150,13 @@ func (s *Service) pollSource(ctx context.Context, name string) (pollResponse, er
 		response, err := transport.Download[cluster.Cursor, pollResponse](ctx, s.env.Transport, name, methodPollPage, cursor, transferTimeout)
 		if err != nil && transport.IgnoreUnknownMethod(err) == nil {
 			response, err = transport.Download[int64, pollResponse](ctx, s.env.Transport, name, methodPoll, s.env.Directory.Revision(), transferTimeout)
+		}
+		if response.CompressedChannels != nil {
+			lists, err := statefile.DecodeAll[[]*cluster.Channel](response.CompressedChannels)
+			if err != nil {
+				return pollResponse{}, fmt.Errorf("decode a page of the directory of %s: %w", name, err)
+			}
+			response.Update.Channels = lists[0]
 		}
 		if cursor = response.Next; response.Update.Revision > 0 || cursor.HasMore() {
 			s.env.Directory.ApplyPage(response.Page)

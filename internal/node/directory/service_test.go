@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
 )
@@ -79,4 +80,27 @@ func TestStaleEdgeAlsoAsksTheRegistry(t *testing.T) {
 	require.Equal(t, []cluster.Node{regional, member}, s.listSources())
 	s.env.Directory.SetCurrentFor(time.Hour)
 	require.Equal(t, []cluster.Node{regional}, s.listSources())
+}
+
+func TestEdgeCopiesALargeDirectoryFromEveryRelease(t *testing.T) {
+	const channelCount = 2*cluster.PageSize + 1
+	for _, hasPages := range []bool{true, false} {
+		nodes := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{
+			{Name: "source", Role: cluster.RoleRegional, Region: "east"}, {Name: "edge", Role: cluster.RoleEdge, Region: "east"},
+		}})
+		source, update := &Service{env: nodes.Node("source").Environment}, cluster.Update{Revision: 100}
+		for number := range channelCount {
+			update.Channels = append(update.Channels, &cluster.Channel{ID: fmt.Sprint("ch", number), Revision: 100, Private: true, StreamKeyHash: cluster.HashStreamKey("key")})
+		}
+		source.env.Directory.Apply(update)
+		if transport.Serve(source.env.Transport, methodPoll, source.handlePoll); hasPages {
+			transport.Serve(source.env.Transport, methodPollPage, source.handlePollPage)
+		}
+		edge := &Service{env: nodes.Node("edge").Environment}
+		require.Eventually(t, func() bool { _, err := edge.pollSource(t.Context(), "source"); return err == nil }, time.Minute, 10*time.Millisecond)
+		require.EqualValues(t, 100, edge.env.Directory.Revision())
+		require.Len(t, edge.env.Directory.ListChannels(), channelCount)
+		require.Equal(t, cluster.Channel{ID: "ch7", Revision: 100, Private: true}, edge.env.Directory.GetChannelRecord("ch7"))
+		require.NotEmpty(t, source.env.Directory.GetChannelRecord("ch7").StreamKeyHash)
+	}
 }

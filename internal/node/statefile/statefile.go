@@ -17,7 +17,8 @@ import (
 // syncDirectory is a variable so that a test can observe the flush.
 var syncDirectory = (*os.File).Sync
 
-func encodeMember(value any) ([]byte, error) {
+// Encode returns value as the content of a file.
+func Encode(value any) ([]byte, error) {
 	var content bytes.Buffer
 	compressor, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // It fails only for an invalid level.
 	err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close())
@@ -26,7 +27,7 @@ func encodeMember(value any) ([]byte, error) {
 
 // Write replaces the file at path with value, atomically.
 func Write(path string, value any) error {
-	content, err := encodeMember(value)
+	content, err := Encode(value)
 	if err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func Write(path string, value any) error {
 
 // Append adds value to the existing file at path, and flushes it. After an error or a crash, the file can end in an incomplete value.
 func Append(path string, value any) error {
-	content, err := encodeMember(value)
+	content, err := Encode(value)
 	if err != nil {
 		return err
 	}
@@ -79,6 +80,11 @@ func ReadAll[Value any](path string) (values []Value, err error) {
 	if err != nil {
 		return nil, err
 	}
+	return DecodeAll[Value](compressed)
+}
+
+// DecodeAll is ReadAll for the content of a file.
+func DecodeAll[Value any](compressed []byte) (values []Value, err error) {
 	var decompressor gzip.Reader
 	for input := bytes.NewReader(compressed); input.Len() > 0 || len(values) == 0; {
 		if err := decompressor.Reset(input); err != nil {

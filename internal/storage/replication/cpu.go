@@ -8,6 +8,8 @@ import (
 const (
 	// maxUtilization is the share of its cores up to which a node takes further origins.
 	maxUtilization = 0.9
+	// maxIdleTarget is the share of its cores that background work leaves on a lightly loaded node.
+	maxIdleTarget = 0.25
 	// cpuSmoothing is the time constant of the averages in cpuMeter.
 	cpuSmoothing = 500 * time.Millisecond
 	// capacityDoublingTime is how fast a capacity that a node has run into is forgotten.
@@ -64,8 +66,8 @@ func (c *cpuMeter) getLiveUtilization() float64 {
 }
 
 // getIdleTarget returns the share of the cores that background work leaves for bursts,
-// as a garbage collection needs: a quarter, or half of what live media leaves if that is less.
-func (c *cpuMeter) getIdleTarget() float64 { return min((1-c.getLiveUtilization())/2, 0.25) }
+// as a garbage collection needs: a quarter, or two thirds of what live media leaves if that is less.
+func (c *cpuMeter) getIdleTarget() float64 { return min((1-c.getLiveUtilization())*2/3, maxIdleTarget) }
 
 // getSpareRate returns the further parts a second that background work may take, which is negative if it takes too much.
 func (c *cpuMeter) getSpareRate() float64 {

@@ -79,15 +79,15 @@ func (n *loadedNode) becomeOrigin() *stream {
 	return s
 }
 
-func TestBackgroundWorkGetsHalfOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
-	for _, liveUtilization := range []float64{0.5, 0.7, 0.9} {
+func TestBackgroundWorkGetsAThirdOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
+	for _, liveUtilization := range []float64{0.65, 0.7, 0.9} {
 		n := newLoadedNode()
 		n.run(5*time.Second, liveUtilization, false)
 		for range 50 {
 			n.run(timerInterval, liveUtilization, true)
-			require.Less(t, n.machine.cpu.utilization, (1+liveUtilization)/2+0.02)
+			require.Less(t, n.machine.cpu.utilization, (1+2*liveUtilization)/3+0.02)
 		}
-		assert.InDelta(t, (1+liveUtilization)/2, n.machine.cpu.utilization, 0.02)
+		assert.InDelta(t, (1+2*liveUtilization)/3, n.machine.cpu.utilization, 0.02)
 	}
 	n := newLoadedNode()
 	n.run(5*time.Second, 1, true)
@@ -251,4 +251,34 @@ func TestBacklogReachesEachFollowerAtTheRateThatItReports(t *testing.T) {
 	for name, count := range counts {
 		require.Less(t, float64(count), 1.1*minTransferShare*minTransferRate*duration.Seconds(), name)
 	}
+}
+
+func TestStreamingResumesOnlyAfterTheBacklog(t *testing.T) {
+	n := newLoadedNode()
+	n.run(3*time.Second, 1, false)
+	require.Zero(t, n.machine.GetStreamingShare())
+	n.run(time.Second, 0.5, true)
+	n.run(2*streamingRecoveryTime, 0.5, true)
+	require.Less(t, n.machine.GetStreamingShare(), 0.3, "the backlog has the CPU time that chunks would need")
+	n.run(2*streamingRecoveryTime, 0.5, false)
+	require.EqualValues(t, 1, n.machine.GetStreamingShare())
+}
+
+func TestBackgroundWorkStopsWhileANearlyFullNodeIsLate(t *testing.T) {
+	for liveUtilization, isStopped := range map[float64]bool{0.2: false, 0.8: true} {
+		n := newLoadedNode()
+		n.run(5*time.Second, liveUtilization, true)
+		n.state.Lag = 2 * BusyLag
+		n.run(timerInterval, liveUtilization, true)
+		require.Equal(t, isStopped, n.machine.GetTransferRate() < 10, liveUtilization)
+	}
+}
+
+func TestNodeThatShedsVideoStreamsNothing(t *testing.T) {
+	n := newLoadedNode()
+	n.run(5*time.Second, 0.3, false)
+	for n.state.Lag = 2 * overloadLag; !n.machine.isShedding(); {
+		n.run(timerInterval, 0.3, false)
+	}
+	require.Zero(t, n.machine.GetStreamingShare())
 }

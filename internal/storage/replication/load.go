@@ -153,7 +153,8 @@ func (m *Machine) updateTransferRate(elapsed time.Duration) {
 	// Reads, fetches and hosts each get spareRate, so one that has been idle starts with only half of what is left.
 	spareRate := m.cpu.getSpareRate()
 	m.spareRate = min(m.spareRate+spareRate*elapsed.Seconds()/cpuSmoothing.Seconds(), m.cpu.backgroundRate+spareRate/2, m.getMaxTransferRate())
-	if m.spareRate < 0 || m.isShedding() || m.now < m.yieldsUntil {
+	// A late event loop on a node that is nearly full shows a burst for which background work has left too little.
+	if isBursting := m.isBusy() && m.cpu.utilization > 1-maxIdleTarget; m.spareRate < 0 || isBursting || m.isShedding() || m.now < m.yieldsUntil {
 		m.spareRate = 0
 	}
 	partCount := m.GetTransferRate() * elapsed.Seconds()

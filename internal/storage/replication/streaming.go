@@ -11,18 +11,20 @@ import (
 
 // Chunks only shorten the delay, so a node gives them up before any rendition.
 const (
-	// The share of channels that a node streams falls above maxStreamingUtilization, and rises below resumeStreamingUtilization.
+	// The share of channels that a node streams falls once live media takes maxStreamingUtilization. It rises while
+	// all work takes less than resumeStreamingUtilization, so chunks and a backlog never claim the same CPU time.
 	maxStreamingUtilization, resumeStreamingUtilization = 0.8, 0.7
 	// streamingShedTime and streamingRecoveryTime are the times in which that share falls from 1 to 0, and rises from 0 to 1.
 	streamingShedTime, streamingRecoveryTime = time.Second, 10 * time.Second
 )
 
 func (m *Machine) updateStreamingShare(elapsed time.Duration) {
-	utilization := m.cpu.getLiveUtilization()
 	switch {
-	case utilization > maxStreamingUtilization, m.isSaturated(), m.isShedding(), m.node.DiskFull, m.node.RefusesChunks:
+	case m.isShedding():
+		m.unstreamedShare = 1
+	case m.cpu.getLiveUtilization() > maxStreamingUtilization, m.isSaturated(), m.node.DiskFull, m.node.RefusesChunks:
 		m.unstreamedShare = min(m.unstreamedShare+elapsed.Seconds()/streamingShedTime.Seconds(), 1)
-	case utilization < resumeStreamingUtilization:
+	case m.cpu.utilization < resumeStreamingUtilization:
 		m.unstreamedShare = max(m.unstreamedShare-elapsed.Seconds()/streamingRecoveryTime.Seconds(), 0)
 	}
 }
