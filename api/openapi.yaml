@@ -504,6 +504,26 @@ components:
       description: >-
         When push viewers get a frame: once two regions have flushed it (the default), or
         on arrival. Direct RTMP, SRT and WHIP hosts cannot resend, and are always treated as saved.
+    Transcode:
+      type: string
+      enum: [auto, always, "off"]
+      description: >-
+        When lower renditions are derived from the host's lowest: while viewers need them (the default), during every show, or never.
+        always is refused with 501 if no regional node of the channel's region has ffmpeg and transcode_cores.
+    Transcoding:
+      type: object
+      required: [mode, state, underserved_viewers]
+      properties:
+        mode: {$ref: "#/components/schemas/Transcode"}
+        state: {type: string, enum: [idle, waiting, starting, running, failed, unknown]}
+        reason: {type: string, description: Why the state is not running.}
+        underserved_viewers: {type: integer, description: "Viewers who have only audio, are about to, or watch a derived rendition."}
+        node: {type: string, description: The regional node that runs the transcoder.}
+        cores: {type: number, description: Its estimated cost.}
+        delay_ms: {type: number, description: The mean time from a picture's arrival at the origin until it has the derived ones.}
+        renditions:
+          type: array
+          items: {type: object, properties: {width: {type: integer}, height: {type: integer}, bitrate: {type: integer}}}
     ChannelSettings:
       type: object
       properties:
@@ -512,6 +532,7 @@ components:
         budget_ms: {type: integer, minimum: 300, maximum: 5000, description: The p99 delay that placement aims for. The default is 1500.}
         priority: {type: integer, minimum: 0, maximum: 100, description: Higher values get scarce edge capacity first.}
         release: {$ref: "#/components/schemas/Release"}
+        transcode: {$ref: "#/components/schemas/Transcode"}
     Channel:
       type: object
       required: [id, has_stream_key, region, private, ended, budget_ms, priority, release, generation, replicas, rtmp_urls, rtmps_urls, publish_urls]
@@ -528,6 +549,7 @@ components:
         budget_ms: {type: integer}
         priority: {type: integer}
         release: {$ref: "#/components/schemas/Release"}
+        transcode: {$ref: "#/components/schemas/Transcode"}
         generation: {type: integer, description: The stream identity. Part indexes start at generation times 2^32.}
         replicas: {$ref: "#/components/schemas/Names"}
         rtmp_urls: {type: array, items: {type: string}, description: The preferred URL comes first.}
@@ -549,7 +571,8 @@ components:
         part_index: {type: integer, format: int64, description: Of the latest saved entry.}
         capture_time: {$ref: "#/components/schemas/Time"}
         cut_delay_ms: {type: integer, description: From capture until the origin cut the part.}
-        tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval, and optionally lag_ms (integer) and warnings (strings)."}
+        tracks: {type: array, items: {type: object}, description: "Each track's format, bitrate and keyframe interval, and optionally lag_ms (integer), derived (boolean) and warnings (strings)."}
+        transcoding: {$ref: "#/components/schemas/Transcoding"}
     EventData:
       description: Any JSON value of at most 2048 bytes.
       anyOf: [{type: object, nullable: true}, {type: array, items: {}}, {type: string}, {type: number}, {type: boolean}]
@@ -744,6 +767,7 @@ components:
         pin: {$ref: "#/components/schemas/Pin"}
         has_own_pin: {type: boolean, description: "True if pin is the channel's own, and not that of all channels."}
         reservation: {$ref: "#/components/schemas/Reservation"}
+        transcoding: {$ref: "#/components/schemas/Transcoding"}
         moves: {$ref: "#/components/schemas/Moves"}
         regions:
           type: array

@@ -40,6 +40,9 @@ archive: ""
 reconnect_window: 30s
 # The age that live media never exceeds: its URL answers 410 from 250 ms earlier. At least 6s.
 max_content_age: 6s
+# The cores that a regional node may spend on transcoding. The default is a
+# quarter of its cores, and at least 0.5. With 0 it never runs a transcoder.
+# transcode_cores: 2
 # Serves viewers with Go's net/http, at several times the CPU and memory per
 # viewer. Use it to rule out livedge's own HTTP server when a client misbehaves.
 standard_http_server: false

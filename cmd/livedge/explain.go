@@ -17,6 +17,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/placement"
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/node/controller"
 )
 
@@ -56,6 +57,7 @@ func printPlacement(output io.Writer, result controller.ChannelPlacement) error 
 	if reserved := result.Reservation; reserved != nil {
 		fmt.Fprintf(table, "Reserved for %d viewers from %s to %s\n", reserved.Viewers, reserved.Start.Local().Format(time.DateTime), reserved.End.Local().Format(time.DateTime))
 	}
+	fmt.Fprintln(table, formatTranscoding(result.Transcoding))
 	for _, region := range result.Regions {
 		switch {
 		case region.Controller == "":
@@ -176,4 +178,27 @@ func formatAssignment(assignment plan.Assignment) string {
 		return text + ", audio only"
 	}
 	return fmt.Sprintf("%s, at most v%d", text, assignment.RenditionCap)
+}
+
+func formatTranscoding(status transcoding.Status) string {
+	text := fmt.Sprintf("Transcoding (%s): %s", status.Mode, status.State)
+	if status.Node != "" {
+		text += " on " + status.Node
+	}
+	for _, rendition := range status.Renditions {
+		text += fmt.Sprintf(", %dx%d at %d kbit/s", rendition.Width, rendition.Height, rendition.Bitrate/1000)
+	}
+	if status.Cores > 0 {
+		text += fmt.Sprintf(", %.2f cores", status.Cores)
+	}
+	if status.State == transcoding.StateRunning {
+		text += fmt.Sprintf(", %.1f ms", status.DelayMilliseconds)
+	}
+	if status.UnderservedViewers > 0 {
+		text += fmt.Sprintf(", underserved viewers: %d", status.UnderservedViewers)
+	}
+	if status.Reason != "" {
+		text += " (" + status.Reason + ")"
+	}
+	return text
 }

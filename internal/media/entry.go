@@ -30,7 +30,7 @@ type IndexEntry struct {
 	// AccessVersion is that of the channel's record at the origin. An edge whose
 	// record is older must not serve the entry.
 	AccessVersion uint64
-	// Tracks has one element for each track that the host has declared, in
+	// Tracks has one element for each track that the host has declared and each derived one, in
 	// ascending order: audio, then video from the top rendition down.
 	Tracks []TrackEntry
 	// Configs has the configuration of each of Tracks when PartInSegment is 0,
@@ -67,6 +67,9 @@ type TrackEntry struct {
 	IsPushOnly bool
 	// IsBlank marks a present video part with a grey picture of the origin's, because the host's next one is overdue.
 	IsBlank bool
+	// IsDerived marks a rendition that a transcoder makes from the host's lowest, whose frame numbers and decode times it has.
+	// Such a track can start and end at any segment, without a discontinuity.
+	IsDerived bool
 	// FirstFrame and FrameCount name the host's frames in the part, also if it is not Present. An audio part may have silence
 	// between them. Without frames, as in a repeat, FirstFrame is the number of the first frame that a later part can have.
 	FirstFrame uint64
@@ -108,6 +111,15 @@ func (e *IndexEntry) FindTrack(track Track) (TrackEntry, bool) {
 		}
 	}
 	return TrackEntry{}, false
+}
+
+// ListHostTracks returns the elements of Tracks that are not derived.
+func (e *IndexEntry) ListHostTracks() []TrackEntry {
+	count := len(e.Tracks)
+	for count > 0 && e.Tracks[count-1].IsDerived {
+		count--
+	}
+	return e.Tracks[:count]
 }
 
 // Start returns the track's position on the timeline.

@@ -28,6 +28,7 @@ const (
 	fieldTrackIsBlank    = 4
 	fieldTrackFirstFrame = 5
 	fieldTrackFrameCount = 6
+	fieldTrackIsDerived  = 7
 )
 
 // AppendExtension appends the fields of e that AppendTo leaves out. It appends nothing if all are zero.
@@ -46,10 +47,10 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 		buffer = buffer[:eventsStart]
 	}
 	for _, track := range e.Tracks {
-		if track.Codec != CodecDefault || track.IsPushOnly || track.IsBlank || track.FirstFrame != 0 || track.FrameCount != 0 {
+		if track.Codec != CodecDefault || track.IsPushOnly || track.IsBlank || track.IsDerived || track.FirstFrame != 0 || track.FrameCount != 0 {
 			fields := wire.AppendUintField(scratch[:0], fieldTrackNumber, uint64(track.Track))
 			fields = wire.AppendUintField(fields, fieldTrackCodec, uint64(track.Codec))
-			fields = wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly)
+			fields = wire.AppendBoolField(wire.AppendBoolField(fields, fieldTrackIsPushOnly, track.IsPushOnly), fieldTrackIsDerived, track.IsDerived)
 			fields = wire.AppendUintField(wire.AppendUintField(fields, fieldTrackFirstFrame, track.FirstFrame), fieldTrackFrameCount, uint64(track.FrameCount))
 			buffer = wire.AppendBytesField(buffer, fieldTrack, wire.AppendBoolField(fields, fieldTrackIsBlank, track.IsBlank))
 		}
@@ -98,7 +99,7 @@ func (e *Event) readExtension(reader *wire.Reader, message []byte) {
 func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 	var track Track
 	var codec Codec
-	var isPushOnly, isBlank bool
+	var isPushOnly, isBlank, isDerived bool
 	var firstFrame, frameCount uint64
 	for field := range reader.ReadFields(message) {
 		switch field.Number {
@@ -110,6 +111,8 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 			isPushOnly = field.Uint != 0
 		case fieldTrackIsBlank:
 			isBlank = field.Uint != 0
+		case fieldTrackIsDerived:
+			isDerived = field.Uint != 0
 		case fieldTrackFirstFrame:
 			firstFrame = field.Uint
 		case fieldTrackFrameCount:
@@ -118,7 +121,7 @@ func (e *IndexEntry) readTrackExtension(reader *wire.Reader, message []byte) {
 	}
 	for position := range e.Tracks {
 		if target := &e.Tracks[position]; target.Track == track {
-			target.Codec, target.IsPushOnly, target.IsBlank = codec, isPushOnly, isBlank
+			target.Codec, target.IsPushOnly, target.IsBlank, target.IsDerived = codec, isPushOnly, isBlank, isDerived
 			target.FirstFrame, target.FrameCount = firstFrame, int(frameCount&math.MaxInt32)
 		}
 	}

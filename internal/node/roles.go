@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/sobel-market/livedge/internal/control/api"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/placement"
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/edge"
@@ -14,6 +15,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/relay"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/shows"
+	"github.com/sobel-market/livedge/internal/node/transcoders"
 )
 
 func (n *node) addRoleServices() error {
@@ -98,6 +100,9 @@ func (n *node) addRegionalServices() error {
 	if err != nil {
 		return err
 	}
+	ratesByPopularity := func() bool { return controller.GetStrategy(n.env) == placement.StrategyPopularFirst }
+	pool := transcoders.New(n.env, ratesByPopularity)
+	n.services = append(n.services, pool.Run, hosts.EnableTranscoding(pool, relays, ratesByPopularity))
 	plans.AddSource(hosts.FillReport)
 	plans.AddSource(replicas.FillReport)
 	n.admin.describeWork = func() health.Work {

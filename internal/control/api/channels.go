@@ -21,6 +21,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/controller"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/node/transcoders"
 )
 
 const (
@@ -41,11 +42,12 @@ const (
 
 // channelSettings are the fields that an operator can change. Nil means unchanged.
 type channelSettings struct {
-	Private            *bool            `json:"private"`
-	Ended              *bool            `json:"ended"`
-	BudgetMilliseconds *int             `json:"budget_ms"`
-	Priority           *int             `json:"priority"`
-	Release            *cluster.Release `json:"release"`
+	Private            *bool                  `json:"private"`
+	Ended              *bool                  `json:"ended"`
+	BudgetMilliseconds *int                   `json:"budget_ms"`
+	Priority           *int                   `json:"priority"`
+	Release            *cluster.Release       `json:"release"`
+	Transcode          *cluster.TranscodeMode `json:"transcode"`
 }
 
 func (c channelSettings) applyTo(channel *cluster.Channel) error {
@@ -62,11 +64,27 @@ func (c channelSettings) applyTo(channel *cluster.Channel) error {
 		}
 		channel.Release = *c.Release
 	}
+	if c.Transcode != nil {
+		if err := c.Transcode.Validate(); err != nil {
+			return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
+		}
+		channel.Transcode = *c.Transcode
+	}
 	if budget := c.BudgetMilliseconds; budget != nil {
 		if int64(*budget) < minBudget.Milliseconds() || int64(*budget) > maxBudget.Milliseconds() {
 			return httpjson.Errorf(http.StatusBadRequest, "budget_ms %d must be from %d to %d", *budget, minBudget.Milliseconds(), maxBudget.Milliseconds())
 		}
 		channel.Budget = time.Duration(*budget) * time.Millisecond
+	}
+	return nil
+}
+
+// checkTranscoding refuses transcode: always if no node of region could follow it.
+func (s *Server) checkTranscoding(ctx context.Context, settings channelSettings, region string) error {
+	if settings.Transcode == nil || *settings.Transcode != cluster.TranscodeAlways {
+		return nil
+	} else if err := transcoders.CheckRegion(ctx, s.env, region); err != nil {
+		return httpjson.Errorf(http.StatusNotImplemented, "transcode %q is not possible in region %s: %v", cluster.TranscodeAlways, region, err)
 	}
 	return nil
 }
@@ -79,31 +97,32 @@ type channelResponse struct {
 	// StreamKeySuspended is true from a restore until the key is replaced or revoked.
 	StreamKeySuspended bool `json:"stream_key_suspended"`
 	// StreamKeyID tells a client that holds a key whether it has been replaced.
-	StreamKeyID        string          `json:"stream_key_id,omitempty"`
-	Region             string          `json:"region"`
-	Private            bool            `json:"private"`
-	RevokedSubjects    []string        `json:"revoked_subjects,omitempty"`
-	Ended              bool            `json:"ended"`
-	BudgetMilliseconds int64           `json:"budget_ms"`
-	Priority           int             `json:"priority"`
-	Release            cluster.Release `json:"release"`
-	Generation         uint32          `json:"generation"`
-	Replicas           []string        `json:"replicas"`
-	RTMPURLs           []string        `json:"rtmp_urls"`
-	RTMPSURLs          []string        `json:"rtmps_urls"`
-	PublishURLs        []string        `json:"publish_urls"`
-	SocketURLs         []string        `json:"socket_urls,omitempty"`
-	PublishURL         string          `json:"publish_url,omitempty"`
-	SRTURLs            []string        `json:"srt_urls,omitempty"`
-	WHIPURLs           []string        `json:"whip_urls,omitempty"`
-	WatchURL           string          `json:"watch_url,omitempty"`
+	StreamKeyID        string                `json:"stream_key_id,omitempty"`
+	Region             string                `json:"region"`
+	Private            bool                  `json:"private"`
+	RevokedSubjects    []string              `json:"revoked_subjects,omitempty"`
+	Ended              bool                  `json:"ended"`
+	BudgetMilliseconds int64                 `json:"budget_ms"`
+	Priority           int                   `json:"priority"`
+	Release            cluster.Release       `json:"release"`
+	Transcode          cluster.TranscodeMode `json:"transcode"`
+	Generation         uint32                `json:"generation"`
+	Replicas           []string              `json:"replicas"`
+	RTMPURLs           []string              `json:"rtmp_urls"`
+	RTMPSURLs          []string              `json:"rtmps_urls"`
+	PublishURLs        []string              `json:"publish_urls"`
+	SocketURLs         []string              `json:"socket_urls,omitempty"`
+	PublishURL         string                `json:"publish_url,omitempty"`
+	SRTURLs            []string              `json:"srt_urls,omitempty"`
+	WHIPURLs           []string              `json:"whip_urls,omitempty"`
+	WatchURL           string                `json:"watch_url,omitempty"`
 }
 
 func (s *Server) describeChannel(channel *cluster.Channel, streamKey string) channelResponse {
 	response := channelResponse{
 		ID: channel.ID, StreamKey: streamKey, HasStreamKey: channel.StreamKeyHash != "", StreamKeySuspended: channel.StreamKeySuspended, Region: channel.Region,
 		Private: channel.Private, RevokedSubjects: channel.RevokedSubjects, Ended: channel.Ended, BudgetMilliseconds: channel.Budget.Milliseconds(),
-		Priority: channel.Priority, Release: channel.GetRelease(), Generation: channel.Generation, Replicas: channel.Replicas,
+		Priority: channel.Priority, Release: channel.GetRelease(), Transcode: channel.GetTranscodeMode(), Generation: channel.Generation, Replicas: channel.Replicas,
 	}
 	if response.HasStreamKey {
 		// The playback key is mixed in, so that a reader cannot test guesses of a chosen stream key.
@@ -161,6 +180,9 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	}
 	region, replicas, err := s.chooseReplicas(r.Context(), request.ID, request.Region)
 	if err != nil {
+		return err
+	}
+	if err := s.checkTranscoding(r.Context(), request.channelSettings, region); err != nil {
 		return err
 	}
 	if err := s.clearDeletedPlacement(r.Context(), request.ID); err != nil {
@@ -370,6 +392,9 @@ func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey
 func (s *Server) updateChannel(w http.ResponseWriter, r *http.Request) error {
 	var settings channelSettings
 	if err := httpjson.Read(w, r, &settings); err != nil {
+		return err
+	}
+	if err := s.checkTranscoding(r.Context(), settings, s.env.Directory.GetChannelRecord(r.PathValue("id")).Region); err != nil {
 		return err
 	}
 	propagate := func(ctx context.Context, channel *cluster.Channel) error {

@@ -123,7 +123,7 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 			"DELETE /v1/sites/{site}/drain": s.setDraining,
 		},
 	}
-	for pattern, handler := range controller.ListRoutes(s.env, s.registry, s.findConfirmedChannel) {
+	for pattern, handler := range controller.ListRoutes(s.env, s.registry, s.findConfirmedChannel, ingest.GetTranscodingStatus) {
 		scope := auth.ScopePlacement
 		if strings.HasPrefix(pattern, http.MethodGet) {
 			scope = auth.ScopeRead

@@ -33,6 +33,24 @@ func (r Release) Validate() error {
 	return nil
 }
 
+// TranscodeMode decides when lower renditions are derived from the host's.
+type TranscodeMode string
+
+// The modes. TranscodeAuto, the default, derives renditions while viewers need them.
+const (
+	TranscodeAuto   TranscodeMode = "auto"
+	TranscodeAlways TranscodeMode = "always"
+	TranscodeOff    TranscodeMode = "off"
+)
+
+// Validate returns an error unless m is a known mode.
+func (m TranscodeMode) Validate() error {
+	if m != TranscodeAuto && m != TranscodeAlways && m != TranscodeOff {
+		return fmt.Errorf("transcode %.80q must be %q, %q or %q", string(m), TranscodeAuto, TranscodeAlways, TranscodeOff)
+	}
+	return nil
+}
+
 // Channel is the registry's record of a channel. Treat a Channel from a
 // Directory as immutable.
 type Channel struct {
@@ -63,6 +81,8 @@ type Channel struct {
 	Priority int           `json:"priority,omitempty"`
 	// Release is empty for the default. See GetRelease.
 	Release Release `json:"release,omitempty"`
+	// Transcode is empty for the default. See GetTranscodeMode.
+	Transcode TranscodeMode `json:"transcode,omitempty"`
 	// LastDeletion is set once a channel with this ID has been deleted.
 	LastDeletion *Deletion `json:"last_deletion,omitempty"`
 	// ReplicaSet holds the current generation.
@@ -75,6 +95,9 @@ type Channel struct {
 
 // GetRelease returns the channel's release policy.
 func (c *Channel) GetRelease() Release { return cmp.Or(c.Release, ReleaseSaved) }
+
+// GetTranscodeMode returns the channel's mode of transcoding.
+func (c *Channel) GetTranscodeMode() TranscodeMode { return cmp.Or(c.Transcode, TranscodeAuto) }
 
 // GetFirstGeneration returns the generation in which the channel was created. Earlier ones are of other channels with its ID.
 func (c *Channel) GetFirstGeneration() uint32 {

@@ -50,6 +50,8 @@ type Node struct {
 	ReconnectWindow time.Duration `yaml:"reconnect_window,omitempty"`
 	// MaxContentAge is the age at which live URLs answer 410.
 	MaxContentAge time.Duration `yaml:"max_content_age,omitempty"`
+	// TranscodeCores is the CPU time that a regional node's transcoders may take. Nil means a quarter of its cores, and at least 0.5.
+	TranscodeCores *float64 `yaml:"transcode_cores,omitempty"`
 	// StandardHTTPServer makes an edge serve viewers with net/http. It is off
 	// because it takes several times the CPU and memory per viewer
 	// (journal/edge-http-server.md). Turn it on to rule out livedge's own HTTP
@@ -58,6 +60,9 @@ type Node struct {
 
 	Testing Testing `yaml:"testing,omitempty"`
 }
+
+// maxTranscodeCores rules out infinity.
+const maxTranscodeCores = 4096
 
 // Default returns the values that apply where a file is silent.
 func Default() Node {
@@ -107,6 +112,8 @@ func (n Node) validate() error {
 		return fmt.Errorf("reconnect_window %s must be positive", n.ReconnectWindow)
 	case n.MaxContentAge < minimumAge:
 		return fmt.Errorf("max_content_age %s must be at least %s", n.MaxContentAge, minimumAge)
+	case n.TranscodeCores != nil && !(*n.TranscodeCores >= 0 && *n.TranscodeCores <= maxTranscodeCores):
+		return fmt.Errorf("transcode_cores %g must be from 0 to %d", *n.TranscodeCores, maxTranscodeCores)
 	case n.MaxDiskBytes < 0:
 		return fmt.Errorf("max_disk_bytes %d must not be negative", n.MaxDiskBytes)
 	}

@@ -169,6 +169,7 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 	settings := config.Default()
 	settings.Name, settings.AdminAddress, settings.DataDirectory = node.Name, node.AdminAddress, dataDirectory
 	settings.CertificateFile, settings.KeyFile, settings.Retention = "certificate.pem", "key.pem", retention
+	settings.TranscodeCores = declared.TranscodeCores
 	node.ConfigFile, node.DataDirectory = filepath.Join(directory, configFile), filepath.Join(directory, settings.DataDirectory)
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
 		return err

@@ -18,6 +18,8 @@ type Node struct {
 	Host string
 	// SiteLimits are those of an edge node's whole site.
 	SiteLimits cluster.SiteLimits
+	// TranscodeCores is that of a regional node's Region.
+	TranscodeCores *float64
 }
 
 // ListNodes returns the nodes of a normalized topology, in the order of the
@@ -46,7 +48,11 @@ func (t *Topology) AssignNodes(previous []cluster.Node) []Node {
 		template.Role = cluster.RoleController
 		appendNodes(template, cluster.SiteLimits{}, region.Controllers, region.Hosts)
 		template.Role, template.Capacity = cluster.RoleRegional, region.getCapacity()
+		first := len(nodes)
 		appendNodes(template, cluster.SiteLimits{}, region.Nodes, region.Hosts)
+		for position := first; position < len(nodes); position++ {
+			nodes[position].TranscodeCores = region.TranscodeCores
+		}
 	}
 	for _, site := range t.Sites {
 		capacity := site.getCapacity()

@@ -48,7 +48,9 @@ type Region struct {
 	Nodes int `json:"nodes,omitempty"`
 	// Controllers defaults to 1. Other regions' controllers are its standbys.
 	Controllers int `json:"controllers,omitempty"`
-	Machines    `json:",inline"`
+	// TranscodeCores is that of config.Node, for each regional node.
+	TranscodeCores *float64 `json:"transcode_cores,omitempty"`
+	Machines       `json:",inline"`
 }
 
 // Site is an edge site.

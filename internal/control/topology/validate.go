@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,7 +20,7 @@ func (t *Topology) validate() error {
 	}
 	names := nameSet{}
 	for index, region := range t.Regions {
-		if err := errors.Join(names.add(region.Name), region.validate(),
+		if err := errors.Join(names.add(region.Name), region.validate(), requireNonNegative("transcode_cores", *cmp.Or(region.TranscodeCores, new(0.0))),
 			requireNonNegative("nodes", region.Nodes), requireNonNegative("controllers", region.Controllers)); err != nil {
 			return fmt.Errorf("regions[%d]: %w", index, err)
 		}

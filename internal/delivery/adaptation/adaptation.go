@@ -38,6 +38,8 @@ const (
 	keyframeDuration = 100 * time.Millisecond
 	// The lowest rendition is given up below audioOnlyRatio of its bitrate.
 	audioOnlyRatio = 0.7
+	// shortfallMemory lasts until a response that has lost its video is counted as audio only.
+	shortfallMemory = 2 * time.Second
 	// constraintMemory is how long after the path was busy a step down is likely.
 	constraintMemory = 20 * time.Second
 )
@@ -109,11 +111,14 @@ type Controller struct {
 	deficit   time.Duration
 	shortfall transfer
 	probe     probe
+	// shortTime is when the path last fell behind the lowest rendition, which had lowestBitrate at the last Update.
+	shortTime     time.Duration
+	lowestBitrate float64
 }
 
 // New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
 func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controller {
-	c := &Controller{path: newPath(now, sample), rendition: rendition, probe: newProbe(now)}
+	c := &Controller{path: newPath(now, sample), rendition: rendition, probe: newProbe(now), shortTime: never}
 	if isJoin {
 		c.join = &join{startTime: now, startBytes: sample.WrittenBytes}
 	} else {
@@ -130,6 +135,7 @@ func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, vi
 	}
 	lag := video.Backlog + c.path.queueDelay
 	c.updateDeficit(busy, video.Bitrate)
+	c.takeNewRendition(ladder)
 	if video.Rendition != AudioOnly {
 		c.stepDown(now, ladder, video, lag)
 	}
@@ -164,12 +170,34 @@ func (c *Controller) stepDown(now time.Duration, ladder *Ladder, video Video, la
 		c.rendition = video.Rendition // The path has recovered before the keyframe.
 	case capacity == 0 || lowest == AudioOnly:
 	case video.Rendition >= lowest:
+		if hasDeficit {
+			c.shortTime = now
+		}
 		if lag > maxLag && capacity < audioOnlyRatio*video.Bitrate {
 			c.lower(now, AudioOnly)
 		}
 	case hasDeficit || lag > maxSteadyLag && c.path.isBusy() && capacity < downHeadroom*video.Bitrate:
 		c.lower(now, ladder.selectRendition(min(capacity/downHeadroom, video.Bitrate-1)))
 	}
+}
+
+// takeNewRendition resumes video without a probe if the ladder has gained a rendition that the path carried when it was last busy.
+func (c *Controller) takeNewRendition(ladder *Ladder) {
+	lowest, previousBitrate := ladder.findLowest(), c.lowestBitrate
+	if lowest == AudioOnly {
+		return
+	}
+	c.lowestBitrate = ladder[lowest]
+	if c.rendition == AudioOnly && c.lowestBitrate < audioOnlyRatio*previousBitrate && c.path.recent.duration >= minBusyTime {
+		if capacity := c.path.recent.getBitrate(); capacity >= c.lowestBitrate {
+			c.rendition, c.probe.bitrate, c.probe.provenBitrate = ladder.selectRendition(capacity/downHeadroom), 0, capacity
+		}
+	}
+}
+
+// NeedsLowerRendition reports whether the path has lately fallen behind the lowest rendition.
+func (c *Controller) NeedsLowerRendition(now time.Duration) bool {
+	return now-c.shortTime < shortfallMemory
 }
 
 func (c *Controller) lower(now time.Duration, rendition int) {

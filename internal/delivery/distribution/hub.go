@@ -110,6 +110,7 @@ type Hub struct {
 	// warmUpCount is the number of placement moves in progress.
 	warmUpCount       atomic.Int64
 	subscriptionCount atomic.Int64
+	newDemandCount    atomic.Uint64
 	isDraining        atomic.Bool
 	// isIsolated is set while the hub watches other regional nodes and all of them are silent.
 	isIsolated atomic.Bool

@@ -20,6 +20,8 @@ type need struct {
 	mode        mode
 	isWatched   bool
 	viewerCount int
+	// underservedCount is the sum of Demand.UnderservedCount.
+	underservedCount int
 	// indexFrom is the first index record that a subscriber has asked for, or 0.
 	indexFrom uint64
 	// maxDepth bounds the stream's own depth in the site's tree. Depth
@@ -43,9 +45,10 @@ func (n *need) update() {
 		n.streamedAt[track] = s.now
 	}
 	n.demanded, n.playlists, n.isWatched, n.viewerCount, n.maxDepth = 0, 0, false, 0, maxSiteDepth
-	n.mode, n.indexFrom, n.streamed = modeProbe, 0, 0
+	hadUnderserved := n.underservedCount > 0
+	n.mode, n.indexFrom, n.streamed, n.underservedCount = modeProbe, 0, 0, 0
 	if d := s.delivery; d != nil {
-		n.mode, n.streamed = modeFull, d.demand.Streamed
+		n.mode, n.streamed, n.underservedCount = modeFull, d.demand.Streamed, d.demand.UnderservedCount
 		n.demanded, n.playlists, n.isWatched, n.viewerCount = d.demand.Tracks|d.retained, d.demand.Playlists, true, d.demand.ViewerCount
 	}
 	for _, sub := range s.subscribers {
@@ -60,6 +63,13 @@ func (n *need) update() {
 			}
 			n.viewerCount += sub.viewerCount
 		}
+		// A probe has the viewers of another subscription.
+		if sub.mode == modeFull {
+			n.underservedCount += sub.underservedCount
+		}
+	}
+	if n.underservedCount > 0 && !hadUnderserved {
+		s.hub.newDemandCount.Add(1)
 	}
 	n.joining &= n.demanded
 	for track := range (stage.AllRenditions &^ n.demanded).All() {

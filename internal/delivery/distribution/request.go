@@ -33,9 +33,9 @@ type request struct {
 	// leaseID is that of the batch.
 	leaseID uint64
 	interest
-	// viewerCount includes the viewers of the subscriber's own subscribers.
-	viewerCount int
-	ranges      [media.TrackCount]trackRange
+	// viewerCount and underservedCount include the viewers of the subscriber's own subscribers.
+	viewerCount, underservedCount int
+	ranges                        [media.TrackCount]trackRange
 }
 
 // interest is the part of a request whose every change is sent.
@@ -114,6 +114,7 @@ func (r *request) appendTo(batch []byte) []byte {
 		byte(r.demanded), byte(r.optional), byte(r.joining), byte(r.playlists))
 	// Release 65ef63e reads only the low 32 bits, and so sends whole parts.
 	audience := uint64(uint32(r.viewerCount)) | uint64(r.streamed)<<32 | uint64(uint8(r.chunkLength/time.Millisecond))<<40
+	audience |= uint64(min(r.underservedCount, maxUnderservedCount)) << 48
 	batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.moveIndex), audience)
 	for track := range r.getTracks().All() {
 		batch = binary.AppendUvarint(binary.AppendUvarint(batch, r.ranges[track].from), r.ranges[track].skip)
@@ -133,7 +134,7 @@ func readRequest(reader *wire.Reader) (r request) {
 	r.moveIndex = reader.ReadUvarint()
 	audience := reader.ReadUvarint()
 	r.viewerCount, r.chunkLength = int(uint32(audience)), time.Duration(uint8(audience>>40))*time.Millisecond
-	r.streamed = media.TrackSet(audience>>32) & r.demanded.With(media.TrackAudio)
+	r.streamed, r.underservedCount = media.TrackSet(audience>>32)&r.demanded.With(media.TrackAudio), int(audience>>48)
 	for track := range r.getTracks().All() {
 		r.ranges[track] = trackRange{from: reader.ReadUvarint(), skip: reader.ReadUvarint()}
 	}

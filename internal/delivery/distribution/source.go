@@ -107,7 +107,8 @@ func (src *source) sendRequest() {
 	s, next, sent := src.stream, src.getInterest(), &src.sent
 	isNew := sent.leaseID != src.peer.leaseID.Load() || sent.hasPayloads() != next.hasPayloads()
 	sent.joining &= next.joining // The end of a join needs no request.
-	hasChanged := isNew || next != sent.interest || next.mode == modeFull && differsInMagnitude(s.need.viewerCount, sent.viewerCount)
+	hasChanged := isNew || next != sent.interest || next.mode == modeFull &&
+		(differsInMagnitude(s.need.viewerCount, sent.viewerCount) || differsNotably(s.need.underservedCount, sent.underservedCount))
 	// Past video comes from the primary alone.
 	hasBackfill := src == s.route.primary || next.mode == modeFull
 	for track := range next.demanded.All() {
@@ -131,7 +132,7 @@ func (src *source) sendRequest() {
 		}
 		sent.ranges[track] = s.window.getRange(track, from)
 	}
-	sent.interest, sent.viewerCount = next, s.need.viewerCount
+	sent.interest, sent.viewerCount, sent.underservedCount = next, s.need.viewerCount, s.need.underservedCount
 	sent.leaseID = src.peer.queueRequest(sent, s.now)
 }
 

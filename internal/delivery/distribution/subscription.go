@@ -45,6 +45,8 @@ type Demand struct {
 	Playlists media.TrackSet
 	// ViewerCount ranks the channel when a link must shed video.
 	ViewerCount int
+	// UnderservedCount is that of transcoding.Audience.
+	UnderservedCount int
 }
 
 // Subscription is the interest of one Sink. Its methods never block and are
@@ -84,6 +86,9 @@ func (s *Subscription) SetDemand(demand Demand) {
 		}
 		if !differsInMagnitude(demand.ViewerCount, s.demand.ViewerCount) {
 			demand.ViewerCount = s.demand.ViewerCount
+		}
+		if !differsNotably(demand.UnderservedCount, s.demand.UnderservedCount) {
+			demand.UnderservedCount = s.demand.UnderservedCount
 		}
 		hasChanged := s.demand != demand
 		s.demand = demand

@@ -152,6 +152,8 @@ type pipeline struct {
 	defects  map[Defect]int
 	// status is the tracks' status 2 s before the end.
 	status []timeline.TrackStatus
+	// afterPacket may be nil.
+	afterPacket func()
 }
 
 func (p *pipeline) Configure(config client.TrackConfig) error { return p.cutter.Configure(config) }
@@ -202,12 +204,17 @@ func (p *pipeline) ScanIndex(context.Context, string, time.Time, time.Time) iter
 	}
 }
 
-// runPipeline publishes the arrivals of each session in the order of their times.
-func runPipeline(t *testing.T, sessions ...[]arrival) *pipeline {
+func newPipeline(t *testing.T) *pipeline {
 	p := &pipeline{t: t, now: testStart, payloads: map[media.PartKey][]byte{}, defects: map[Defect]int{}}
 	var err error
 	p.cutter, err = timeline.NewCutter(timeline.Options{Log: p, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, p.now)
 	require.NoError(t, err)
+	return p
+}
+
+// runPipeline publishes the arrivals of each session in the order of their times.
+func runPipeline(t *testing.T, sessions ...[]arrival) *pipeline {
+	p := newPipeline(t)
 	for _, arrivals := range sessions {
 		p.publishSession(arrivals)
 	}
@@ -230,6 +237,9 @@ func (p *pipeline) publishSession(arrivals []arrival) {
 		require.NoError(t, converter.writeRTMPPacket(next.Packet, testStart.Add(next.at)))
 		if next.at < 6*time.Second {
 			p.status = p.cutter.DescribeTracks()
+		}
+		if p.afterPacket != nil {
+			p.afterPacket()
 		}
 	}
 	require.NoError(t, converter.flush())

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/system/childlimit"
+	"github.com/sobel-market/livedge/internal/system/ffmpeg"
 )
 
 const (
@@ -35,8 +35,6 @@ const (
 	maxFilledGap = SampleRate
 	// exitTimeout is how long ffmpeg has to encode its last input.
 	exitTimeout = 2 * time.Second
-	// maxDiagnosticSize limits the text from ffmpeg in an error.
-	maxDiagnosticSize = 512
 )
 
 // ErrNoFFmpeg reports a node that cannot convert Opus.
@@ -45,8 +43,7 @@ var ErrNoFFmpeg = errors.New("converting Opus audio to AAC needs ffmpeg, which i
 // limits are several times what a conversion takes: about 0.03 cores and 51 MiB.
 var limits = childlimit.Limits{Cores: 0.25, Burst: 3 * time.Second, ResidentBytes: 256 << 20}
 
-var arguments = strings.Fields("-nostdin -loglevel error -max_alloc 16777216 -probesize 32 -analyzeduration 0 -threads 1 -f ogg -i pipe:0 " +
-	"-filter_threads 1 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts pipe:1")
+var arguments = strings.Fields("-max_alloc 16777216 -f ogg -i pipe:0 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts " + ffmpeg.FormatOutput(0))
 
 // silences are CELT frames of 20, 10, 5 and 2.5 ms with the silence flag (RFC 6716, 3.1 and 4.3).
 var silences = [][]byte{{31 << 3, 0xff, 0xfe}, {30 << 3, 0xff, 0xfe}, {29 << 3, 0xff, 0xfe}, {28 << 3, 0xff, 0xfe}}
@@ -55,10 +52,9 @@ var silences = [][]byte{{31 << 3, 0xff, 0xfe}, {30 << 3, 0xff, 0xfe}, {29 << 3, 
 //
 // ffmpeg gets a stream without gaps and its timestamps are ignored: each AAC frame's time follows from the count of samples.
 type Converter struct {
-	input  io.WriteCloser
-	ogg    *oggwriter.OggWriter
-	kill   context.CancelFunc
-	reader sync.WaitGroup
+	process *ffmpeg.Process
+	ogg     *oggwriter.OggWriter
+	monitor sync.WaitGroup
 	// writtenSamples counts the input after the samples that the decoder discards.
 	writtenSamples int64
 
@@ -72,33 +68,24 @@ type segment struct{ firstSample, ticks int64 }
 
 // Start runs ffmpeg, and writes its AAC frames to queue. If ffmpeg fails or exceeds its limits, that finishes queue.
 func Start(queue *source.Queue) (*Converter, error) {
-	ctx, kill := context.WithCancel(context.Background())
-	command, diagnostics := exec.CommandContext(ctx, "ffmpeg", arguments...), &prefixBuffer{}
-	command.Stderr = diagnostics
-	input, inputError := command.StdinPipe()
-	output, outputError := command.StdoutPipe()
-	if err := errors.Join(inputError, outputError, command.Start()); err != nil {
-		if kill(); errors.Is(err, exec.ErrNotFound) {
-			return nil, ErrNoFFmpeg
-		}
-		return nil, fmt.Errorf("start ffmpeg: %w", err)
-	}
-	c := &Converter{input: input, kill: kill, writtenSamples: -oggPreSkip}
-	go func() {
-		if err := childlimit.Watch(ctx, command.Process.Pid, limits); err != nil {
-			queue.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg: %w", err))
-			kill()
-		}
-	}()
-	c.reader.Go(func() {
-		defer kill()
+	c := &Converter{writtenSamples: -oggPreSkip}
+	readOutput := func(output io.Reader) error {
 		c.readFrames(bufio.NewReader(output), queue)
-		if err := command.Wait(); err != nil {
-			queue.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg: %w: %s", err, diagnostics.text))
+		return nil
+	}
+	process, err := ffmpeg.Start(ffmpeg.Options{Arguments: arguments, ReadOutputs: []func(io.Reader) error{readOutput}, Limits: limits})
+	if errors.Is(err, ffmpeg.ErrNotFound) {
+		return nil, ErrNoFFmpeg
+	} else if err != nil {
+		return nil, err
+	}
+	c.process = process
+	c.monitor.Go(func() {
+		if err := process.Wait(); err != nil {
+			queue.Finish(fmt.Errorf("convert Opus to AAC: %w", err))
 		}
 	})
-	var err error
-	if c.ogg, err = oggwriter.NewWith(input, SampleRate, 2); err == nil {
+	if c.ogg, err = oggwriter.NewWith(process.Input, SampleRate, 2); err == nil {
 		err = c.writeSilence(oggPreSkip)
 	}
 	if err != nil {
@@ -178,16 +165,7 @@ func (c *Converter) findTimestamp(sample int64) (ticks int64, hasInput bool) {
 
 // Close returns once the last AAC frame is in the queue and ffmpeg has exited.
 func (c *Converter) Close() {
-	defer c.kill()
-	defer time.AfterFunc(exitTimeout, c.kill).Stop()
-	c.input.Close()
-	c.reader.Wait()
-}
-
-// prefixBuffer keeps the first maxDiagnosticSize bytes that are written to it.
-type prefixBuffer struct{ text []byte }
-
-func (b *prefixBuffer) Write(data []byte) (int, error) {
-	b.text = append(b.text, data[:min(len(data), maxDiagnosticSize-len(b.text))]...)
-	return len(data), nil
+	defer time.AfterFunc(exitTimeout, func() { c.process.Kill(context.DeadlineExceeded) }).Stop()
+	c.process.Input.Close()
+	c.monitor.Wait()
 }

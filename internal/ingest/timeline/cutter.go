@@ -85,8 +85,9 @@ type Cutter struct {
 	session *session
 	// resumedAt is when a session of an earlier generation arrived in this one, or
 	// zero. Viewers may have seen any frame that was captured before it.
-	resumedAt time.Time
-	backlog   backlog
+	resumedAt  time.Time
+	backlog    backlog
+	derivation derivation
 	// restored has the frames of RestoreFrames, by session.
 	restored map[uint64]*session
 

@@ -58,6 +58,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		trackEntry.FirstFrame, trackEntry.FrameCount = named.First, len(named.DecodeTimes)
 		entry.Tracks, state.Parts = append(entry.Tracks, trackEntry), append(state.Parts, named)
 	}
+	c.cutDerivedTracks(entry, &state, &next, now)
 	c.completeEntry(entry, &next, now)
 	audioBacklog, videoBacklog := c.takeBacklog(media.TrackAudioBacklog, &state, now), c.takeBacklog(media.TrackVideoBacklog, &state, now)
 	record.OriginState = state.Encode()
@@ -66,6 +67,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	c.nextIndex++
 	c.appendSlot(media.TrackIndex, entry.Index, record.Encode())
 	// The lowest rendition goes first: it is the one that every viewer can use.
+	c.advanceDerivation()
 	for _, part := range slices.Backward(parts) {
 		c.saveIfComplete(part)
 	}
@@ -92,8 +94,8 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
 	entry.IsHandoverDue = c.options.IsHandoverDue != nil && c.options.IsHandoverDue()
-	if c.options.CountLiveRenditions != nil && len(entry.Tracks) > 0 {
-		lowest := entry.Tracks[len(entry.Tracks)-1].Track
+	if tracks := entry.ListHostTracks(); c.options.CountLiveRenditions != nil && len(tracks) > 0 {
+		lowest := tracks[len(tracks)-1].Track
 		entry.IsShed = lowest.IsVideo() && c.options.CountLiveRenditions() <= lowest.Rendition()
 	}
 }
@@ -241,28 +243,35 @@ func startsWithKeyframe(entry *media.IndexEntry) bool {
 	return top >= 0 && entry.Tracks[top].Keyframe
 }
 
+// startsSegment reports whether entry, which has the host's tracks, cannot continue the segment of the latest entry.
+func (c *Cutter) startsSegment(entry *media.IndexEntry, next *cut) bool {
+	return c.last == nil || next.isDiscontinuous || next.addsDerivedTracks || c.last.EndsSegment(c.segmentStart) ||
+		startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)
+}
+
 // placeInSegment sets the entry's segment, discontinuity sequence and configurations.
 func (c *Cutter) placeInSegment(entry *media.IndexEntry, next *cut, now time.Time) {
 	entry.Segment, entry.DiscontinuitySequence = hls.SelectFirstNumbers(entry.Index, hls.FindNumberingTime(entry.CaptureTime, now))
 	if last := c.last; last != nil {
-		isDiscontinuity := last.EndOfShow || next.isDiscontinuous
-		startsSegment := startsWithKeyframe(entry) && (!c.segmentHasKeyframe || entry.Start-c.segmentStart >= minSegmentDuration)
 		entry.Segment, entry.DiscontinuitySequence = last.Segment, last.DiscontinuitySequence
-		if !isDiscontinuity && !last.EndsSegment(c.segmentStart) && !startsSegment {
+		if !c.startsSegment(entry, next) {
 			entry.PartInSegment = last.PartInSegment + 1
 			return
 		}
 		entry.Segment++
-		if isDiscontinuity {
+		if last.EndOfShow || next.isDiscontinuous {
 			entry.DiscontinuitySequence++
 		}
 	}
 	c.segmentStart, c.segmentHasKeyframe = entry.Start, startsWithKeyframe(entry)
-	for _, trackEntry := range entry.Tracks {
+	for _, trackEntry := range entry.ListHostTracks() {
 		config := next.layout[trackEntry.Track].config
 		if input := c.findInput(trackEntry.Track); input != nil {
 			config.Bitrate = cmp.Or(config.Bitrate, input.measureBitrate())
 		}
 		entry.Configs = append(entry.Configs, config)
+	}
+	for _, declared := range c.derivation.declared {
+		entry.Configs = append(entry.Configs, declared.config)
 	}
 }

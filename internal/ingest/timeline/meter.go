@@ -9,6 +9,8 @@ import (
 const (
 	// bitrateDecay gives measured bitrates a time constant of 50 parts.
 	bitrateDecay = 0.98
+	// frameRateDecay gives the frame rate of a transcoder's source a time constant of 10 parts.
+	frameRateDecay = 0.9
 	// minLongIntervalCount distinguishes a low frame rate from one gap.
 	minLongIntervalCount = 2
 )
@@ -35,6 +37,8 @@ type trackMeter struct {
 	lastKeyframeAt, keyframeInterval time.Duration
 	// recentBits and recentSeconds are decaying sums over the track's parts.
 	recentBits, recentSeconds float64
+	// countedFrames and countedSeconds are the same with frameRateDecay.
+	countedFrames, countedSeconds float64
 }
 
 // addFrame takes a frame and the session's largest decode time.
@@ -83,6 +87,7 @@ func (m *trackMeter) addInterval(interval time.Duration) {
 
 func (m *trackMeter) addPart(frames []*frame, duration time.Duration) {
 	m.recentBits, m.recentSeconds = m.recentBits*bitrateDecay, m.recentSeconds*bitrateDecay+duration.Seconds()
+	m.countedFrames, m.countedSeconds = m.countedFrames*frameRateDecay+float64(len(frames)), m.countedSeconds*frameRateDecay+duration.Seconds()
 	for _, source := range frames {
 		m.recentBits += float64(8 * source.Size)
 	}

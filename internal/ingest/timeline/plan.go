@@ -26,6 +26,8 @@ type cut struct {
 	// discontinuity is the highest number that has started an entry, this one included.
 	discontinuity   uint32
 	isDiscontinuous bool
+	// addsDerivedTracks makes the entry start a segment, which has their configurations.
+	addsDerivedTracks bool
 	// isHold marks an entry without parts. skippedDuration is the capture time that the timeline leaves out before it.
 	isHold          bool
 	skippedDuration time.Duration

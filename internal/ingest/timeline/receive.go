@@ -132,7 +132,7 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 	held.Data = data
 	c.session.heldBytes += len(data)
 	input.nextData = max(input.nextData, number+1)
-	if held.isLate {
+	if c.collectPicture(held); held.isLate {
 		c.queueLateFrame(held)
 	} else if c.streamFrames(input); held.part != nil {
 		c.saveIfComplete(held.part)
@@ -158,6 +158,7 @@ func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 	}
 	if session.measureFrame(added, now); !isLate {
 		input.pending = append(input.pending, added)
+		c.collectPicture(added)
 	} else if err := c.addLateFrame(added); err != nil {
 		return err
 	}

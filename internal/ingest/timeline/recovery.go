@@ -80,7 +80,7 @@ func (c *Cutter) recoverEntry(record *media.IndexRecord, state *media.OriginStat
 		session.hasFrames, session.lead, session.captureOffset = true, entry.End()-state.Offset, state.CaptureOffset
 	}
 	for position, named := range state.Parts {
-		if trackEntry, found := entry.FindTrack(named.Track); found {
+		if trackEntry, found := entry.FindTrack(named.Track); found && !trackEntry.IsDerived {
 			c.recoverPart(record, trackEntry, named, counts[position], now)
 		}
 	}
@@ -122,12 +122,15 @@ func (c *Cutter) recoverPart(record *media.IndexRecord, trackEntry media.TrackEn
 // recoverLayout leaves the layout empty if a configuration of segmentStart is invalid.
 func (c *Cutter) recoverLayout(segmentStart *media.IndexEntry) (err error) {
 	var recovered layout
+	var derived []*format
 	for _, config := range segmentStart.Configs {
 		if recovered[config.Track], err = parseFormat(config); err != nil {
 			return err
+		} else if trackEntry, _ := segmentStart.FindTrack(config.Track); trackEntry.IsDerived {
+			derived, recovered[config.Track] = append(derived, recovered[config.Track]), nil
 		}
 	}
-	c.layout = recovered
+	c.layout, c.derivation.declared = recovered, derived
 	return nil
 }
 
@@ -135,7 +138,7 @@ func (c *Cutter) recoverLayout(segmentStart *media.IndexEntry) (err error) {
 func (c *Cutter) recoverProgress(now time.Time) {
 	session := c.session
 	c.progressPosition = c.last.End() + c.lag + c.measureBacklog(c.last.CutDelay-c.lag) + now.Sub(findWriteTime(c.last))
-	for _, trackEntry := range c.last.Tracks {
+	for _, trackEntry := range c.last.ListHostTracks() {
 		if input := session.getInput(trackEntry.Track); session.state == stateMapped {
 			input.format = c.layout[trackEntry.Track]
 			if input.lag.allowance += maxTrackJitter / 4; trackEntry.Present {

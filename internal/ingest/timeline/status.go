@@ -26,6 +26,8 @@ type TrackStatus struct {
 	LagMilliseconds int64 `json:"lag_ms,omitempty"`
 	// Present is false if the latest entry has filler on this track.
 	Present bool `json:"present"`
+	// IsDerived marks a rendition from a transcoder. Its Bitrate is the encoder's target.
+	IsDerived bool `json:"derived,omitempty"`
 	// Warnings name the encoder settings that the host should change.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -35,7 +37,7 @@ func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
 	if !c.IsLive() {
 		return nil
 	}
-	for _, trackEntry := range c.last.Tracks {
+	for _, trackEntry := range c.last.ListHostTracks() {
 		description := c.layout[trackEntry.Track].description
 		status := TrackStatus{
 			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height,
@@ -49,6 +51,19 @@ func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
 			}
 		}
 		tracks = append(tracks, status)
+	}
+	return append(tracks, c.describeDerivedTracks(tracks)...)
+}
+
+// describeDerivedTracks takes the host's tracks, whose last is the source.
+func (c *Cutter) describeDerivedTracks(hostTracks []TrackStatus) (tracks []TrackStatus) {
+	for _, declared := range c.derivation.declared {
+		source, description := hostTracks[len(hostTracks)-1], declared.description
+		trackEntry, _ := c.last.FindTrack(declared.config.Track)
+		tracks = append(tracks, TrackStatus{
+			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height, Bitrate: declared.config.Bitrate,
+			FrameRate: source.FrameRate, KeyframeIntervalSeconds: source.KeyframeIntervalSeconds, Present: trackEntry.Present, IsDerived: true,
+		})
 	}
 	return tracks
 }

@@ -41,7 +41,7 @@ func (c *Cutter) wasPresent(track media.Track) bool {
 		return false
 	}
 	trackEntry, _ := c.last.FindTrack(track)
-	return trackEntry.Present
+	return trackEntry.Present && !trackEntry.IsDerived
 }
 
 // getStoredData returns the data of f as a part or a backlog record holds it.

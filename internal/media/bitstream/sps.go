@@ -60,3 +60,21 @@ func writeDisplayInformation(w *writer, vui *h264.SPS_VUI) {
 	}
 	w.writeBits(0, 6) // no chroma location, timing, HRD, picture structure or restrictions
 }
+
+// sampleAspectRatios has the width and height of a sample for each aspect_ratio_idc (H.264, table E-1).
+var sampleAspectRatios = [...][2]int{
+	{1, 1}, {1, 1}, {12, 11}, {10, 11}, {16, 11}, {40, 33}, {24, 11}, {20, 11}, {32, 11}, {80, 33}, {18, 11}, {15, 11}, {64, 33}, {160, 99}, {4, 3}, {3, 2}, {2, 1},
+}
+
+// FindDisplaySize returns the size of the pictures of sps with square samples.
+func FindDisplaySize(sps *h264.SPS) (width, height int) {
+	ratio := sampleAspectRatios[0]
+	switch vui := sps.VUI; {
+	case vui == nil || !vui.AspectRatioInfoPresentFlag:
+	case int(vui.AspectRatioIdc) < len(sampleAspectRatios):
+		ratio = sampleAspectRatios[vui.AspectRatioIdc]
+	case vui.SarWidth > 0 && vui.SarHeight > 0:
+		ratio = [2]int{int(vui.SarWidth), int(vui.SarHeight)}
+	}
+	return sps.Width() * ratio[0] / ratio[1], sps.Height()
+}

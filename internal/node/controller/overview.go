@@ -11,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/placement"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 )
 
 // recentMoveCount is the number of moves in an Overview or a ChannelPlacement.
@@ -73,6 +74,7 @@ type ChannelPlacement struct {
 	Pin         *placement.Pin         `json:"pin,omitempty"`
 	HasOwnPin   bool                   `json:"has_own_pin,omitempty"`
 	Reservation *placement.Reservation `json:"reservation,omitempty"`
+	Transcoding transcoding.Status     `json:"transcoding"`
 	Regions     []RegionPlacement      `json:"regions"`
 	Moves       []placement.Move       `json:"moves"`
 }
@@ -215,12 +217,14 @@ func (a *routes) getChannelPlacement(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
+	transcodingStatus := make(chan transcoding.Status, 1)
+	go func() { transcodingStatus <- a.getTranscoding(request.Context(), a.env, channel.ID) }()
 	answers := queryControllers(request.Context(), a.env, query{Channel: channel.ID, MoveLimit: recentMoveCount})
 	policy := readSetting[placement.Policy](a.env, policyKey)
 	ownPin := readSetting[*placement.Pin](a.env, formatPinKey(channel.ID))
 	result := ChannelPlacement{
 		Channel: channel.ID, Budget: cmp.Or(channel.Budget, cluster.DefaultBudget).Milliseconds(), Priority: channel.Priority,
-		Pin: cmp.Or(ownPin, policy.Pin), HasOwnPin: ownPin != nil,
+		Pin: cmp.Or(ownPin, policy.Pin), HasOwnPin: ownPin != nil, Transcoding: <-transcodingStatus,
 		Moves: mergeMoves(answers, recentMoveCount),
 	}
 	for _, reservation := range policy.Reservations {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
@@ -8,19 +9,24 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/placement"
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/node/service"
 )
 
 type routes struct {
-	env         *service.Environment
-	settings    SettingsWriter
-	findChannel func(*http.Request) (*cluster.Channel, error)
+	env            *service.Environment
+	settings       SettingsWriter
+	findChannel    func(*http.Request) (*cluster.Channel, error)
+	getTranscoding TranscodingSource
 }
+
+// TranscodingSource asks the origin of a channel for its transcoding stage.
+type TranscodingSource func(ctx context.Context, env *service.Environment, channel string) transcoding.Status
 
 // ListRoutes returns the placement routes of the management API by pattern. They
 // work on any node. findChannel returns the channel of a request's {id}.
-func ListRoutes(env *service.Environment, settings SettingsWriter, findChannel func(*http.Request) (*cluster.Channel, error)) map[string]httpjson.HandlerFunc {
-	a := &routes{env: env, settings: settings, findChannel: findChannel}
+func ListRoutes(env *service.Environment, settings SettingsWriter, findChannel func(*http.Request) (*cluster.Channel, error), getTranscoding TranscodingSource) map[string]httpjson.HandlerFunc {
+	a := &routes{env: env, settings: settings, findChannel: findChannel, getTranscoding: getTranscoding}
 	return map[string]httpjson.HandlerFunc{
 		"GET /v1/overview":                               a.getOverview,
 		"GET /v1/timeline":                               a.getTimeline,

@@ -14,8 +14,10 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 )
 
@@ -57,7 +59,9 @@ func newFixture(t *testing.T) *fixture {
 	findChannel := func(request *http.Request) (*cluster.Channel, error) {
 		return &cluster.Channel{ID: request.PathValue("id")}, nil
 	}
-	for pattern, handler := range ListRoutes(f.Node("api").Environment, f, findChannel) {
+	for pattern, handler := range ListRoutes(f.Node("api").Environment, f, findChannel, func(context.Context, *service.Environment, string) transcoding.Status {
+		return transcoding.Status{Mode: cluster.TranscodeAuto, State: transcoding.StateIdle}
+	}) {
 		f.mux.Handle(pattern, handler)
 	}
 	return f

@@ -99,3 +99,8 @@ func readInputs(env *service.Environment) placement.Inputs {
 		},
 	}
 }
+
+// GetStrategy returns the fixed strategy that an operator has set, or "".
+func GetStrategy(env *service.Environment) string {
+	return readSetting[placement.Policy](env, policyKey).Strategy
+}

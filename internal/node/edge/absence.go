@@ -29,6 +29,10 @@ func (a *absences) update(entry *media.IndexEntry) media.TrackSet {
 		}
 	}
 	for track := range declared.All() {
+		// A transcoder does not fail by turns, as an uplink does, and its viewers have no other rendition.
+		if trackEntry, _ := entry.FindTrack(track); trackEntry.IsDerived && trackEntry.Present {
+			a.withdrawn = a.withdrawn.Without(track)
+		}
 		if present == 0 || present.Contains(track) != a.withdrawn.Contains(track) {
 			a.streaks[track] = 0
 			continue

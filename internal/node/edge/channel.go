@@ -75,6 +75,7 @@ type channel struct {
 	incomplete   *slot
 	isCoalescing bool
 	absences     absences
+	underserved  underservedCounts
 	viewerCount  int
 	timer        *time.Timer
 	isRetired    bool
@@ -154,7 +155,7 @@ func (c *channel) addSlot(added *slot) {
 }
 
 func (c *channel) measureKeyframeInterval(added *slot) {
-	if added.startsVideo(added.formats.findLowestRendition()) {
+	if added.startsVideo(added.findLowestHostRendition().Track) {
 		if interval := added.entry.CaptureTime.Sub(c.keyframeTime); interval > 0 && interval < time.Minute {
 			c.next.keyframeInterval = interval
 		}

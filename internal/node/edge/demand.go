@@ -58,6 +58,8 @@ type usage struct {
 	pushResponses [media.TrackCount]atomic.Int32
 	// starvedResponses counts those of pushResponses whose latest video part was omitted.
 	starvedResponses [media.TrackCount]atomic.Int32
+	// shortResponses counts the adaptive responses that need a lower rendition than the host has.
+	shortResponses atomic.Int32
 	// chunkViewers counts the responses with audio that accept chunks.
 	chunkViewers atomic.Int32
 	// waitingJoins counts the requests for a multivariant playlist in progress.
@@ -199,7 +201,10 @@ func (c *channel) setDemand(tracks, playlists media.TrackSet) {
 }
 
 func (c *channel) sendDemand() {
-	c.subscription.SetDemand(feed.Demand{Tracks: c.next.demandedTracks, Playlists: c.next.demandedPlaylists, Streamed: c.next.streamedTracks, ViewerCount: max(1, c.viewerCount)})
+	c.subscription.SetDemand(feed.Demand{
+		Tracks: c.next.demandedTracks, Playlists: c.next.demandedPlaylists, Streamed: c.next.streamedTracks, ViewerCount: max(1, c.viewerCount),
+		UnderservedCount: c.underserved.reported,
+	})
 }
 
 // releaseIdleTracks withdraws the demand for what no viewer has requested lately,

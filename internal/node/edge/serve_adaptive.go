@@ -152,6 +152,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	bitrate := e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now)
 	// A busy node writes the chunks of a whole interval at once.
 	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
+	e.observeShortfall(current, now)
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
 	if adaptive.controller.IsSteady(elapsed) {
 		output.SetFastPath()

@@ -22,7 +22,11 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	}
 	formats := current.newest().formats
 	var renditions []hls.Rendition
-	tracks := formats.listTracks()
+	tracks := slices.DeleteFunc(formats.listTracks(), func(track media.Track) bool {
+		// A derived rendition without a transcoder may never return.
+		trackEntry, _ := current.newest().entry.FindTrack(track)
+		return trackEntry.IsDerived && !trackEntry.Present
+	})
 	for position, track := range tracks {
 		// A player cannot tell a shed rendition from a fast one. The lowest is
 		// always listed, so that video can return.

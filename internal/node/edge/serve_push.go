@@ -45,6 +45,8 @@ type pushStream struct {
 	newestIndex uint64
 	// isStarved is true while the response counts in usage.starvedResponses.
 	isStarved bool
+	// needsLowerRendition is true while it counts in usage.shortResponses.
+	needsLowerRendition bool
 	// gapCause is set while video waits for a keyframe.
 	gapCause             push.Cause
 	nextEntry, nextVideo uint64
@@ -92,6 +94,7 @@ func (e *exchange) startPush(query []byte) *failure {
 }
 
 func (e *exchange) countPushResponse(change int32) {
+	e.setShort(false)
 	e.countVideoTrack(change)
 	e.channel.usage.pushResponses[media.TrackIndex].Add(change)
 	e.service.pushResponses.Add(int64(change))

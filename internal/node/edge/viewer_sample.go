@@ -98,6 +98,7 @@ func (s *Service) takeViewerSample(now time.Time) {
 			continue
 		}
 		viewerSample := channel.takeViewerSample()
+		channel.sampleUnderserved(&viewerSample)
 		channel.releaseIdleTracks(viewerSample.pushViewers.sum()+viewerSample.hlsViewers.sum(), now)
 		result.channels[channel.id] = viewerSample
 		for track := range media.TrackCount {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
@@ -154,6 +155,7 @@ type ShowStatus struct {
 	CaptureTime          time.Time              `json:"capture_time,omitzero"`
 	CutDelayMilliseconds int64                  `json:"cut_delay_ms,omitempty"`
 	Tracks               []timeline.TrackStatus `json:"tracks,omitempty"`
+	Transcoding          *transcoding.Status    `json:"transcoding,omitempty"`
 }
 
 // GetShowStatus asks the channel's origin, from any node. Without an origin only State is set.
@@ -178,6 +180,7 @@ func (s *Service) serveGetShowStatus(_ context.Context, _, channel string) (repl
 	reply.State = s.findStateWithoutOrigin(channel, s.replicas.GetLogStatus(channel))
 	s.withShow(channel, func(show *show) {
 		reply.Result = &ShowStatus{State: show.findState(), Origin: s.env.Self.Name, HostConnected: show.host != nil, Tracks: show.cutter.DescribeTracks()}
+		reply.Result.Transcoding = show.describeTranscoding()
 		if reply.State = ""; reply.Result.State == StateEnded {
 			reply.State = StateEnded
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/transcoders"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
@@ -63,6 +64,9 @@ type Service struct {
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.
 	encoders sync.Map
 	relay    gateway.Gateway
+	// transcoders is nil until EnableTranscoding.
+	transcoders       *transcoders.Service
+	ratesByPopularity func() bool
 	// localConnections serve the publishers of relay.
 	localConnections sync.WaitGroup
 	// unfinishedShows has plan.ShowInterrupted or plan.ShowRunning for each replicated channel whose show has not ended.

@@ -44,6 +44,7 @@ type show struct {
 	isTakeover   bool
 	events       *eventLog
 	eventLimiter eventLimiter
+	transcoding  transcodingStage
 	// recordRefreshed is closed once the directory has every withdrawal of access
 	// that this node may have missed. The origin writes no entry before that.
 	recordRefreshed <-chan struct{}
@@ -79,6 +80,9 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	if err != nil {
 		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)
 	}
+	if len(s.cutter.ListDerivedSizes()) > 0 {
+		s.transcoding.demand.AssumeDemand(time.Now())
+	}
 	service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	return s
 }
@@ -104,6 +108,7 @@ func (s *show) getAccessVersion() uint64 {
 
 func (s *show) close() {
 	close(s.closed)
+	s.stopTranscoder()
 	s.service.metrics.shows.WithLabelValues(string(s.state)).Dec()
 }
 
@@ -196,6 +201,9 @@ func (s *show) tick() bool {
 	s.cutter.Tick(now)
 	s.grantCredit()
 	s.adviseBitrate()
+	if s.service.transcoders != nil {
+		s.superviseTranscoder()
+	}
 	s.events.expire(now)
 	if s.host != nil || s.cutter.IsLive() || !s.cutter.IsSettled() {
 		s.neededAt = now

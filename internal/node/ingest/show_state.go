@@ -116,7 +116,7 @@ func (t *stateTracker) listWarnings(last *media.IndexEntry) []string {
 }
 
 func hasFiller(entry *media.IndexEntry) bool {
-	return slices.ContainsFunc(entry.Tracks, func(track media.TrackEntry) bool { return !track.Present || track.IsBlank })
+	return slices.ContainsFunc(entry.ListHostTracks(), func(track media.TrackEntry) bool { return !track.Present || track.IsBlank })
 }
 
 // replayTail returns the state after tail. It sends the changes in tail again,

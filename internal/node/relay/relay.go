@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/node/planclient"
 	"github.com/sobel-market/livedge/internal/node/replica"
@@ -32,6 +33,14 @@ func New(env *service.Environment, plans *planclient.Client, replicas *replica.S
 	plans.AddSource(relayHub.AddToReport)
 	return &Service{replicaHub: replicaHub, relayHub: relayHub}, nil
 }
+
+// ListAudiences implements ingest.AudienceSource.
+func (s *Service) ListAudiences(includesServed bool) map[string]transcoding.Audience {
+	return s.replicaHub.ListAudiences(includesServed)
+}
+
+// CountNewDemands implements ingest.AudienceSource.
+func (s *Service) CountNewDemands() uint64 { return s.replicaHub.CountNewDemands() }
 
 // Run serves until ctx ends.
 func (s *Service) Run(ctx context.Context) error {

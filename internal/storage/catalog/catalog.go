@@ -166,7 +166,8 @@ func ListRuns(record *media.IndexRecord) ([]recording.Run, error) {
 }
 
 func isKept(entry *media.IndexEntry, track media.Track) bool {
-	return true
+	trackEntry, _ := entry.FindTrack(track)
+	return !trackEntry.IsDerived
 }
 
 func newShow(entry *media.IndexEntry, first *recording.Run) *Show {

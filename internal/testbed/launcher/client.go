@@ -51,6 +51,8 @@ type ChannelRequest struct {
 	BudgetMilliseconds int64 `json:"budget_ms,omitempty"`
 	// Release is "saved" or "immediate".
 	Release string `json:"release,omitempty"`
+	// Transcode is "auto", "always" or "off".
+	Transcode string `json:"transcode,omitempty"`
 }
 
 // Channel is the answer of POST /v1/channels.

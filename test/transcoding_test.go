@@ -1,0 +1,204 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
+	"github.com/sobel-market/livedge/internal/node/controller"
+	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// slowLastMile carries a rendition of 400 kbit/s, and none of 1.5 Mbit/s.
+var slowLastMile = emulator.Conditions{Delay: emulator.Duration(30 * time.Millisecond), Mbps: 0.7}
+
+// startSingleRenditionShow sends a loop of 1.5 Mbit/s with a keyframe every 2 s to url, until the test ends. -measure selects 1280x720.
+func startSingleRenditionShow(t *testing.T, url string) {
+	clip := encodeClip(t, "30", "-t", "4", "-s", chooseLength("320x180", "1280x720"), "-g", "60", "-tune", "zerolatency",
+		"-b:v", "1500k", "-minrate", "1500k", "-maxrate", "1500k", "-bufsize", "750k", "-x264-params", "nal-hrd=cbr")
+	publish := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", "flv", url)
+	require.NoError(t, publish.Start())
+	t.Cleanup(func() { _ = publish.Wait() })
+}
+
+func createTranscodedChannel(t *testing.T, running *launcher.Cluster, id string, mode cluster.TranscodeMode) launcher.Channel {
+	channel, err := running.CreateChannel(t.Context(), launcher.ChannelRequest{ID: id, Region: "east", Transcode: string(mode)})
+	require.NoError(t, err)
+	return channel
+}
+
+// waitForTranscoding returns the channel's stage once it has state, on a node other than formerNode.
+func waitForTranscoding(t *testing.T, running *launcher.Cluster, channel string, state transcoding.State, formerNode string) transcoding.Status {
+	t.Helper()
+	var placement controller.ChannelPlacement
+	waitUntil(t, 40*time.Second, func() error {
+		placement = controller.ChannelPlacement{}
+		if err := running.CallAPI(t.Context(), http.MethodGet, "/v1/channels/"+channel+"/placement", nil, &placement); err != nil {
+			return err
+		} else if status := placement.Transcoding; status.State != state || formerNode != "" && status.Node == formerNode {
+			return fmt.Errorf("transcoding is %+v, expected the state %s", status, state)
+		}
+		return nil
+	})
+	return placement.Transcoding
+}
+
+// listTranscoders returns the child processes of the cluster's regional nodes.
+func listTranscoders(t *testing.T, running *launcher.Cluster) (children []procfs.ProcStat) {
+	processes, err := procfs.AllProcs()
+	require.NoError(t, err)
+	for _, process := range processes {
+		stat, err := process.Stat()
+		if err == nil && slices.ContainsFunc(running.WithRole(cluster.RoleRegional), func(node launcher.Node) bool { return node.PID == stat.PPID }) {
+			children = append(children, stat)
+		}
+	}
+	return children
+}
+
+// playedSpans has what a Go viewer has played.
+type playedSpans struct {
+	mutex sync.Mutex // guards spans
+	spans []client.ViewerPlayed
+}
+
+func watchShow(t *testing.T, edgeURL string, protocol client.Protocol) *playedSpans {
+	played := &playedSpans{}
+	startViewer(t, client.ViewerOptions{EdgeURLs: []string{edgeURL}, Channel: "show", Protocol: protocol, Trace: client.ViewerTrace{OnPlayed: func(span client.ViewerPlayed) {
+		played.mutex.Lock()
+		defer played.mutex.Unlock()
+		played.spans = append(played.spans, span)
+	}}})
+	return played
+}
+
+// listSince returns the spans of the tracks from lowest on that started after since.
+func (p *playedSpans) listSince(since time.Time, isSelected func(client.Track) bool) []client.ViewerPlayed {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(p.spans), func(span client.ViewerPlayed) bool { return span.Start.Before(since) || !isSelected(span.Track) })
+}
+
+func isDerivedTrack(track client.Track) bool { return track > client.VideoTrack(0) }
+
+// waitForDerivedVideo returns the first spans after since that make up duration without a stall.
+func (p *playedSpans) waitForDerivedVideo(t *testing.T, since time.Time, duration time.Duration) (run []client.ViewerPlayed) {
+	t.Helper()
+	waitUntil(t, 40*time.Second, func() error {
+		run = nil
+		for _, span := range p.listSince(since, isDerivedTrack) {
+			if len(run) > 0 && span.Start.Sub(run[len(run)-1].End) > 150*time.Millisecond {
+				run = nil
+			}
+			if run = append(run, span); span.End.Sub(run[0].Start) >= duration {
+				return nil
+			}
+		}
+		return fmt.Errorf("the viewer has played %d spans of a derived rendition in a row, expected %s", len(run), duration)
+	})
+	return run
+}
+
+func TestSlowViewerGetsADerivedRenditionThroughAKilledTranscoder(t *testing.T) {
+	running, channel := startSingleSite(t)
+	edgeURL := running.InSite("west-1")[0].HTTPURL
+	startSingleRenditionShow(t, channel.RTMPURLs[0])
+	waitForPlaylist(t, edgeURL+"/live/show/index.m3u8")
+	fast := watchShow(t, edgeURL, client.ProtocolPush)
+	time.Sleep(chooseLength(3*time.Second, 3*time.Second+time.Duration(time.Now().UnixNano()%2e9)))
+	if *measure {
+		// A starved machine makes any viewer look slow.
+		assert.Equal(t, "no viewer needs a lower rendition", waitForTranscoding(t, running, "show", transcoding.StateIdle, "").Reason)
+	}
+
+	joinedAt := time.Now()
+	slow := watchShow(t, setLastMile(t, running, "west-1", slowLastMile), client.ProtocolPush)
+	run := slow.waitForDerivedVideo(t, joinedAt, chooseLength(2*time.Second, 10*time.Second))
+	checkTarget(t, "time from the join until a moving picture", float64(run[0].Start.Sub(joinedAt).Milliseconds()), 3000)
+	checkTarget(t, "its largest delay", float64(slices.MaxFunc(run, func(a, b client.ViewerPlayed) int { return int(a.Delay - b.Delay) }).Delay.Milliseconds()), 1500)
+	status := waitForTranscoding(t, running, "show", transcoding.StateRunning, "")
+	t.Logf("transcoding: %+v; track %s; last delay %s", status, run[len(run)-1].Track, run[len(run)-1].Delay)
+	assert.Equal(t, "east-regional-0", status.Node)
+
+	transcoders := listTranscoders(t, running)
+	require.Len(t, transcoders, 1)
+	assert.Equal(t, 19, transcoders[0].Nice)
+	killedAt := time.Now()
+	require.NoError(t, syscall.Kill(transcoders[0].PID, syscall.SIGKILL))
+	slow.waitForDerivedVideo(t, killedAt.Add(1500*time.Millisecond), 2*time.Second)
+	checkTarget(t, "longest time without video after the kill", findLongestPause(slow.listSince(killedAt, isDerivedTrack)), 4000)
+	checkTarget(t, "longest silence of the slow viewer", findLongestPause(slow.listSince(killedAt, func(track client.Track) bool { return track == client.TrackAudio })), 500)
+	checkTarget(t, "longest pause of the source", findLongestPause(fast.listSince(joinedAt, func(track client.Track) bool { return track == client.VideoTrack(0) })), 50)
+	assert.NotEqual(t, transcoders[0].PID, listTranscoders(t, running)[0].PID)
+}
+
+// findLongestPause returns the longest time between two spans, in ms.
+func findLongestPause(spans []client.ViewerPlayed) (longest float64) {
+	for position := 1; position < len(spans); position++ {
+		longest = max(longest, float64(spans[position].Start.Sub(spans[position-1].End).Milliseconds()))
+	}
+	return longest
+}
+
+func TestDerivedRenditionsSurviveTheLossOfTheirNodes(t *testing.T) {
+	requireProgram(t, "ffmpeg")
+	layout := newSmallTopology()
+	layout.Sites = layout.Sites[1:]
+	running := startCluster(t, launcher.Options{Topology: layout})
+	channel, edgeURL := createTranscodedChannel(t, running, "show", cluster.TranscodeAlways), running.InSite("west-1")[0].HTTPURL
+	startSingleRenditionShow(t, formatStreamURL(startGateway(t, running, findRegionalNode(running, "north")), channel))
+	first := waitForTranscoding(t, running, "show", transcoding.StateRunning, "")
+	variants := regexp.MustCompile(`(?m)^v\d/`).FindAllString(waitForBody(t, edgeURL+"/live/show/index.m3u8"), -1)
+	require.Len(t, variants, 1+len(first.Renditions))
+	lowest := strings.TrimSuffix(variants[len(variants)-1], "/")
+	stopObserving := observeTracks(t, edgeURL, "show", "v0", lowest)
+	slow := watchShow(t, setLastMile(t, running, "west-1", slowLastMile), client.ProtocolPush)
+	slow.waitForDerivedVideo(t, time.Now(), 2*time.Second)
+
+	killedAt := time.Now()
+	require.NoError(t, running.Kill(t.Context(), first.Node))
+	running.APIURL = findRegionalNode(running, "west").APIURL
+	waitForTranscoding(t, running, "show", transcoding.StateRunning, first.Node)
+	slow.waitForDerivedVideo(t, killedAt.Add(1500*time.Millisecond), 2*time.Second)
+	checkTarget(t, "longest time without video after the failover", findLongestPause(slow.listSince(killedAt.Add(-time.Second), isDerivedTrack)), 4000)
+	newAPIClient(t, running).call(http.StatusOK, "POST /v1/channels/show/end", "")
+	for track, observer := range stopObserving() {
+		assert.Zero(t, observer.countDiscontinuities(), track)
+	}
+	pictures, _ := decodeFrames(t, downloadRecording(t, running, "show", "?rendition="+lowest))
+	assert.Greater(t, len(pictures), 120)
+}
+
+func TestTranscodingIsRefusedWithoutFFmpeg(t *testing.T) {
+	getBinary(t)
+	t.Setenv("PATH", os.DevNull)
+	running := startCluster(t, launcher.Options{})
+	api := newAPIClient(t, running)
+	assert.Contains(t, string(api.call(http.StatusNotImplemented, "POST /v1/channels", `{"id": "show", "transcode": "always"}`)), "needs ffmpeg")
+	assert.Contains(t, string(api.call(http.StatusBadRequest, "POST /v1/channels", `{"id": "show", "transcode": "yes"}`)), `must be \"auto\"`)
+	channel := createChannel(t, running, "show", "east")
+	assert.Contains(t, string(api.call(http.StatusNotImplemented, "PATCH /v1/channels/show", `{"transcode": "always"}`)), "needs ffmpeg")
+	assert.Equal(t, "auto", api.callObject(http.StatusOK, "GET /v1/channels/show", "")["transcode"])
+
+	startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = []int{1_500_000} })
+	watchShow(t, setLastMile(t, running, "west-1", slowLastMile), client.ProtocolPush)
+	assert.Contains(t, waitForTranscoding(t, running, "show", transcoding.StateWaiting, "").Reason, "needs ffmpeg")
+	api.waitForShowState("show", "live")
+}
