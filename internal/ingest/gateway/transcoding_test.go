@@ -58,7 +58,7 @@ func runTranscodedPipeline(t *testing.T, arrivals []arrival, startTime time.Dura
 func measureWorstPSNR(t *testing.T, source, derived []byte, from time.Duration) float64 {
 	path := filepath.Join(t.TempDir(), "source.mp4")
 	require.NoError(t, os.WriteFile(path, source, 0o600))
-	filter := "settb=1/300,scale=64:36,trim=start=" + strconv.FormatFloat(from.Seconds()-0.005, 'f', 3, 64)
+	filter := "settb=1/300,scale=64:36,trim=end=6.9:start=" + strconv.FormatFloat(from.Seconds()-0.005, 'f', 3, 64)
 	output := runFFmpeg(t, derived, "-copyts -i pipe:0 -threads 1 -i "+path+" -an -filter_complex [0:v]"+filter+"[a];[1:v]"+filter+"[b];[a][b]psnr=stats_file=- -fps_mode passthrough -enc_time_base 1:90000 -f null -")
 	worst := 100.0
 	for _, match := range regexp.MustCompile(`psnr_y:([0-9.]+)`).FindAllSubmatch(output, -1) {
@@ -117,17 +117,19 @@ func TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource(t *testing
 					file, from := p.packageLiveVideo(track, 0), p.records[first+1].Entry.End()+10*time.Millisecond
 					listTimes := func(pictures []decodedPicture) (times []time.Duration) {
 						for _, picture := range pictures {
-							if picture.at >= from {
+							// The last entry has only audio and a repeated picture.
+							if picture.at >= from && picture.at < p.records[len(p.records)-1].Entry.Start-10*time.Millisecond {
 								times = append(times, picture.at)
 							}
 						}
 						return times
 					}
 					// A part moves its first picture to its start if that is within media.TimestampTolerance.
-					require.InDeltaSlice(t, listTimes(sourcePictures), listTimes(decodeFile(t, file)), float64(media.TimestampTolerance))
-					require.Len(t, listTimes(decodeFile(t, file)), len(listTimes(sourcePictures)))
+					pictures := decodeFile(t, file)
+					require.Len(t, listTimes(pictures), len(listTimes(sourcePictures)))
+					require.InDeltaSlice(t, listTimes(sourcePictures), listTimes(pictures), float64(media.TimestampTolerance))
 					recorded := listChecksums(decodeFile(t, p.exportRecording(track)))
-					assert.Subset(t, recorded, listChecksums(decodeFile(t, file))[:5])
+					assert.Subset(t, recorded, listChecksums(pictures)[:5])
 					if len(options) == 1 && track == media.VideoTrack(1) {
 						assert.Greater(t, measureWorstPSNR(t, sourceFile, file, listTimes(sourcePictures)[0]), 35.0)
 					}

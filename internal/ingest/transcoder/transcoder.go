@@ -126,9 +126,10 @@ func (t *Transcoder) toTicks(mediaTime time.Duration) int64 {
 func (t *Transcoder) readPictures(output io.Reader, rendition int, handlePicture func(media.DerivedPicture)) error {
 	var config []byte
 	return readVideoTags(output, func(tag videoTag) {
-		if tag.packetType == packetTypeConfig {
+		switch tag.packetType {
+		case packetTypeConfig:
 			config = tag.data
-		} else if tag.packetType == packetTypePicture {
+		case packetTypePicture:
 			picture := media.DerivedPicture{Rendition: rendition, Data: tag.data}
 			if picture.PresentationTime = time.Duration(t.origin.Load()) + time.Duration(tag.presentationTime/ticksPerMillisecond)*time.Millisecond; tag.isKeyframe {
 				picture.Config = config

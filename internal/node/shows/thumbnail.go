@@ -133,7 +133,7 @@ func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pi
 
 // orderThumbnailTracks returns the renditions whose part of entry starts with a keyframe: those that are large enough from the lowest up, and then the others.
 func orderThumbnailTracks(entry *media.IndexEntry) (tracks []media.Track) {
-	for _, track := range entry.Tracks {
+	for _, track := range entry.ListHostTracks() {
 		if !track.Track.IsVideo() || !track.Keyframe {
 			continue
 		}
