@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/google/renameio/v2"
 )
@@ -17,10 +18,18 @@ import (
 // syncDirectory is a variable so that a test can observe the flush.
 var syncDirectory = (*os.File).Sync
 
+// compressors saves the allocation of a megabyte for each value.
+var compressors = sync.Pool{New: func() any {
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+	return compressor
+}}
+
 // Encode returns value as the content of a file.
 func Encode(value any) ([]byte, error) {
 	var content bytes.Buffer
-	compressor, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // It fails only for an invalid level.
+	compressor := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(&content)
 	err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close())
 	return content.Bytes(), err
 }

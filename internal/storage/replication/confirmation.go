@@ -106,6 +106,9 @@ func (s *stream) reportSavedElsewhere(slot Slot) {
 
 // requestConfirmations asks the peers about the slots whose typeMarked is overdue.
 func (s *stream) requestConfirmations() {
+	if len(s.markedElsewhere)+len(s.unconfirmed) == 0 {
+		return
+	}
 	maps.DeleteFunc(s.markedElsewhere, func(slot Slot, _ uint64) bool {
 		// The live window of a replica whose disk takes no entries does not advance.
 		return !s.log.isLive(slot.Index) || len(s.markedElsewhere) > LiveWindow*media.TrackCount

@@ -140,6 +140,11 @@ func TestChunkSequence(t *testing.T) {
 			omitFrames(302, 305)(f)
 			f.signalGap(video, 50, 50, "ladder-step")
 		}), nil},
+		{"frames between the end of a show and the next join", nil, withChunks(func(f *fixture) {
+			omitFrames(300, 305)(f)
+			f.remove(selectEvents(history.KindPlayed, 48, 50))
+			f.add(history.Event{Kind: history.KindShowEnd, Time: getFrameTime(303) + chunkAge})
+		}), []Rule{RuleFalseEnd, RuleDelay}},
 		{"skipped frames with a signal for other parts", nil, withChunks(func(f *fixture) {
 			omitFrames(302, 305)(f)
 			f.signalGap(video, 47, 48, "ladder-step")

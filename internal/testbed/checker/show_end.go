@@ -20,7 +20,7 @@ func (s *session) checkShowEnd(event *history.Event) {
 		s.checker.report(RuleFalseEnd, event, "the viewer was told that the show has ended, but the schedule has no absence of its host for %s", reconnectWindow)
 	}
 	s.resolveHoles(event, event.Time)
-	s.sequence, s.hasJoined, s.staleAt = sequence{}, false, 0
+	s.sequence, s.frames, s.hasJoined, s.staleAt = sequence{}, frameSequence{}, false, 0
 }
 
 // checkHang reports a session that ends in a long silence although audio has a path.
