@@ -23,8 +23,9 @@ import (
 var screenshotDirectory = flag.String("screenshots", "", "save pictures of the console and the watch page in this directory")
 
 // startPlainBrowser returns a tab without testdata/recorder.js, which takes over the sound of a video element.
+// It has whole pixels, for tests of the layout.
 func startPlainBrowser(t *testing.T) *browser {
-	ctx, closeTab := chromedp.NewContext(startBrowser(t).ctx)
+	ctx, closeTab := chromedp.NewContext(startBrowser(t, chromedp.Flag("force-device-scale-factor", "1")).ctx)
 	t.Cleanup(closeTab)
 	return &browser{t, ctx}
 }
