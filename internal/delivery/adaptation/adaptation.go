@@ -9,6 +9,7 @@ package adaptation
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -114,11 +115,13 @@ type Controller struct {
 	// shortTime is when the path last fell behind the lowest rendition, which had lowestBitrate at the last Update.
 	shortTime     time.Duration
 	lowestBitrate float64
+	// constrainedTime is when the path was last busy at under spareRatio times the top bitrate. The backlog of a join makes a faster one busy too.
+	constrainedTime time.Duration
 }
 
 // New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
 func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controller {
-	c := &Controller{path: newPath(now, sample), rendition: rendition, probe: newProbe(now), shortTime: never}
+	c := &Controller{path: newPath(now, sample), rendition: rendition, probe: newProbe(now), shortTime: never, constrainedTime: never}
 	if isJoin {
 		c.join = &join{startTime: now, startBytes: sample.WrittenBytes}
 	} else {
@@ -130,6 +133,9 @@ func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controll
 // Update takes the state of the connection and of the response.
 func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, video Video) Decision {
 	busy := c.path.update(now, sample, c.join == nil && video.Backlog > maxSampleInterval)
+	if busy.duration > 0 && c.path.recent.getBitrate() < spareRatio*slices.Max(ladder[:]) {
+		c.constrainedTime = now
+	}
 	if c.join != nil {
 		return c.updateJoin(now, ladder)
 	}
@@ -239,7 +245,7 @@ func (c *Controller) ObserveSwitch(now time.Duration) {
 
 // IsConstrained reports whether the path has recently been the limit, so that a step down is likely.
 func (c *Controller) IsConstrained(now time.Duration) bool {
-	return now-c.path.busyTime < constraintMemory
+	return now-c.constrainedTime < constraintMemory
 }
 
 // GetCapacity returns the estimated bit/s of the path, or 0 if it is unknown.

@@ -20,8 +20,10 @@ import (
 
 const (
 	// connectionsPerLoop is the mean number of connections at which another loop
-	// comes into use. A broadcast wakes one thread for each loop with waiters.
+	// comes into use, if there is a thread for it. A broadcast wakes one thread for each loop with waiters.
 	connectionsPerLoop = 128
+	// At maxConnectionsPerLoop another one does even if the load has not raised GOMAXPROCS yet, as in a burst of joins.
+	maxConnectionsPerLoop = 512
 	// acceptsPerTurn bounds the work that a burst of connections puts before a busy loop.
 	acceptsPerTurn = 16
 	// acceptRetryDelay follows a failure such as a lack of file descriptors.
@@ -135,8 +137,10 @@ func (s *server) assignConnection(ctx context.Context, accepted *connection) {
 	}
 }
 
+// countRequiredLoops follows GOMAXPROCS, which follows the load, since further loops only add wake-ups.
 func (s *server) countRequiredLoops() int {
-	return min(threads.GetLimit(), 1+int(s.connectionCount.Load())/connectionsPerLoop)
+	count := int(s.connectionCount.Load())
+	return min(threads.GetLimit(), 1+count/connectionsPerLoop, max(runtime.GOMAXPROCS(0), 1+count/maxConnectionsPerLoop))
 }
 
 // findLeastLoadedLoop returns nil if there is no loop. It requires s.mutex.

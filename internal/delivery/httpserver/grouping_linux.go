@@ -19,18 +19,25 @@ const (
 )
 
 // planMove sets c.destination if the other waiters of signal gather on another
-// loop. list has those of c's loop.
+// loop, or if its own is overfilled. list has those of c's loop.
 func (c *connection) planMove(signal *Signal, list *waitList) {
 	source := c.loop
 	if source.now.Before(c.regroupTime) {
 		return
 	}
-	if c.regroupTime = source.now.Add(regroupInterval + rand.N(regroupInterval)); list.wokenCount >= groupSize/2 {
+	if c.regroupTime = source.now.Add(regroupInterval + rand.N(regroupInterval)); list.wokenCount >= groupSize/2 && !source.server.isOverfilled(source) {
 		return
 	}
 	if destination := source.server.selectGroupLoop(signal); destination != source {
 		c.destination = destination
 	}
+}
+
+// isOverfilled reports whether candidate has far more connections than another loop, such as one that has just come into use.
+func (s *server) isOverfilled(candidate *loop) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return candidate.connectionCount.Load() > s.findLeastLoadedLoop().connectionCount.Load()+2*maxLoopImbalance
 }
 
 // selectGroupLoop adds a connection to the newest group of signal, or starts one on the least loaded loop.

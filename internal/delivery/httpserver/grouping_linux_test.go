@@ -84,3 +84,16 @@ func TestGroupsKeepLoopsBalanced(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeGroupLeavesOnlyAnOverfilledLoop(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	for connectionCount, expectsMove := range map[int64]bool{2 * maxLoopImbalance: false, maxConnectionsPerLoop: true} {
+		s := &server{}
+		s.connectionCount.Store(connectionCount)
+		s.loops = []*loop{{server: s}, {server: s}}
+		s.loops[0].connectionCount.Store(connectionCount)
+		waiter := &connection{loop: s.loops[0]}
+		waiter.planMove(&Signal{}, &waitList{wokenCount: int(connectionCount)})
+		require.Equal(t, expectsMove, waiter.destination == s.loops[1], "%d connections", connectionCount)
+	}
+}
