@@ -41,7 +41,8 @@ const (
 	audioOnlyRatio = 0.7
 	// shortfallMemory lasts until a response that has lost its video is counted as audio only.
 	shortfallMemory = 2 * time.Second
-	// constraintMemory is how long after the path was busy a step down is likely.
+	// A step down is likely for constraintMemory after a path has left bytes undelivered at under constraintRatio times the top bitrate.
+	constraintRatio  = 4
 	constraintMemory = 20 * time.Second
 )
 
@@ -115,7 +116,7 @@ type Controller struct {
 	// shortTime is when the path last fell behind the lowest rendition, which had lowestBitrate at the last Update.
 	shortTime     time.Duration
 	lowestBitrate float64
-	// constrainedTime is when the path was last busy at under spareRatio times the top bitrate. The backlog of a join makes a faster one busy too.
+	// constrainedTime is when the path was last the limit. Being busy is not enough, since the backlog of a join makes any path busy.
 	constrainedTime time.Duration
 }
 
@@ -133,7 +134,7 @@ func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controll
 // Update takes the state of the connection and of the response.
 func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, video Video) Decision {
 	busy := c.path.update(now, sample, c.join == nil && video.Backlog > maxSampleInterval)
-	if busy.duration > 0 && c.path.recent.getBitrate() < spareRatio*slices.Max(ladder[:]) {
+	if busy.duration > 0 && c.path.writeCount > 0 && c.path.recent.getBitrate() < constraintRatio*slices.Max(ladder[:]) {
 		c.constrainedTime = now
 	}
 	if c.join != nil {

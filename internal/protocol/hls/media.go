@@ -138,7 +138,8 @@ type mediaRenderer struct {
 }
 
 var rendererPool = sync.Pool{New: func() any {
-	compressor, _ := gzip.NewWriterLevel(nil, 2) // The error reports only an invalid level.
+	// The other levels keep a hash table of 128 KiB or more, which is never in the cache, and save 3% of the size.
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.StatelessCompression) // The error reports only an invalid level.
 	return &mediaRenderer{compressor: compressor}
 }}
 
