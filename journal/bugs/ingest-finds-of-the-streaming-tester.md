@@ -4,7 +4,7 @@
 
 | Find | Cause | Fix |
 |---|---|---|
-| With `release: immediate`, the loss of the host alone removed 1 to 5 shown pictures from the recording, in 10 of 12 cases | An entry named a part whose last data never came, and no chunk log had its streamed pictures | The cutter copies a streamed picture into a backlog record if its part is incomplete after 2 s. Abandoning the part was rejected, because a host that returns can still complete it |
+| With `release: immediate`, the loss of the host alone removed 1 to 5 shown pictures from the recording, in 10 of 12 cases | An entry named a part whose last data never came, and no chunk log had its streamed pictures | Replicas log immediate chunks too, at the disk cost of `saved`. A first fix had the cutter copy such pictures after 2 s. The tester then lost the last 150 ms by pausing the origin 1.5 s after the host, since they were only in its memory |
 | After a change of origin, the seller's status omitted events over 30 s old | The origin knew only its tail | It reads the event history, and only when the sequence numbers show that the caller may lack one, so a failover causes no scan for each channel |
 | A pause of the node of 1 s put a WHIP show out of sync for 10 s | Video was read first after the pause, which looked like a detached microphone | Late audio is held until its delay is steady or falls. A real pause now costs 220 ms more of live audio |
 | A refused or abandoned WHIP request disconnected the live host | The session started before the offer was read | SRT and WHIP replace a host with their first media. RTMP still does at its request |

@@ -345,11 +345,14 @@ func TestImmediateFrameSurvivesTheLossOfTheHost(t *testing.T) {
 		// Entries name the last pictures, whose data never arrives.
 		stallDuration := drawDuration(random, 300*time.Millisecond, time.Second)
 		h.cluster.schedule(runs[0].Duration-stallDuration, func() { h.cluster.uplink.videoCutUntil = time.Now().Add(2 * stallDuration) })
-		if next := runs[0]; random.IntN(2) == 0 {
+		switch next := runs[0]; random.IntN(3) {
+		case 0:
 			next.Transition, next.Jump = replaceHost, 0
 			runs = append(runs, next)
+		case 1:
+			h.cluster.schedule(runs[0].Duration+1500*time.Millisecond, func() { h.cluster.findOrigin().crash(time.Second) })
 		}
-		h.runShow(t, runs, 10*time.Second)
+		h.runShow(t, runs, 20*time.Second)
 		h.checkViewers(t)
 		for track := range media.Track(media.TrackCount) {
 			var isShown bool

@@ -104,8 +104,6 @@ type Cutter struct {
 	// videoStreamedAt is when the latest video chunk was emitted. chunks is the buffer for Streamer.AppendChunks.
 	videoStreamedAt time.Time
 	chunks          []*media.SourceChunk
-	// streamed has the streamed pictures, of any session, from the oldest that is not yet in a part's payload.
-	streamed []streamedPicture
 }
 
 // NewCutter returns a Cutter that continues after options.Tail. If it cannot read all of the tail, it
@@ -180,7 +178,6 @@ func (c *Cutter) Tick(now time.Time) {
 		c.abandonStalledParts(now)
 		c.expireRestored(now)
 	}
-	c.restoreOverduePictures(now)
 	if c.streamAudio(); c.cutIdleTracks(now) {
 		return
 	}

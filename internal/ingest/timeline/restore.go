@@ -3,7 +3,6 @@ package timeline
 import (
 	"bytes"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -89,29 +88,6 @@ func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 		c.markLate(added)
 	}
 	return nil
-}
-
-// maxStreamedWait is how long a streamed picture waits for the rest of its part.
-const maxStreamedWait = 2 * time.Second
-
-type streamedPicture struct {
-	*frame
-	streamedAt time.Time
-}
-
-// restoreOverduePictures saves the streamed pictures whose part the host has not completed. No chunk log has those of an immediate release.
-func (c *Cutter) restoreOverduePictures(now time.Time) {
-	count := 0
-	for _, picture := range c.streamed {
-		if picture.Data != nil && !picture.isLate {
-			if now.Sub(picture.streamedAt).Abs() < maxStreamedWait || c.IsBacklogFull() {
-				break
-			}
-			_ = c.RestoreFrames(newBacklogRun([]*frame{picture.frame}), now) // Configure has accepted the format.
-		}
-		count++
-	}
-	c.streamed = slices.Delete(c.streamed, 0, count)
 }
 
 // expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer.

@@ -85,7 +85,6 @@ func (c *Cutter) streamVideo(video *input) {
 		chunk := c.startChunk(next, index, placed.DecodeTime)
 		addChunkFrame(chunk, next, placed)
 		chunks, c.videoStreamedAt = append(chunks, chunk), c.tickedAt
-		c.streamed = append(c.streamed, streamedPicture{next, c.tickedAt})
 	}
 	c.emitChunks(chunks)
 }

@@ -57,16 +57,16 @@ func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer
 	isNeededHere := s.tracks.Contains(chunk.Track)
 	receivers := make([]*peer, 0, replication.MaxReplicas)
 	for _, other := range peers {
-		// This node's hub needs a flush on either follower.
-		if other.tracks.Contains(chunk.Track) || isNeededHere && !chunk.IsImmediate {
+		// What this node's hub gets must be flushed on either follower.
+		if other.tracks.Contains(chunk.Track) || isNeededHere {
 			receivers = append(receivers, other)
 		}
 	}
 	losesEveryFollower := true
-	if len(receivers) > 0 {
+	if len(receivers) > 0 || chunk.IsImmediate {
 		held := &heldChunk{SourceChunk: chunk, encoded: chunk.Encode(), arrivedAt: m.now}
 		chunk.Payload = held.encoded[len(held.encoded)-len(chunk.Payload):]
-		if !chunk.IsImmediate && (!s.hold(held) || !m.writeChunk(s, held)) {
+		if isLogged := s.hold(held) && m.writeChunk(s, held); !isLogged && !chunk.IsImmediate {
 			return
 		}
 		message := replication.NewMediaMessage(chunk.Channel, chunk.Track, rank, m.effects.Now())
@@ -96,7 +96,7 @@ func (m *Machine) receiveChunk(from string, encoded []byte) error {
 		return nil
 	}
 	// A chunk that is not admitted still completes references, and the replica refuses those itself.
-	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) && (chunk.IsImmediate || m.writeChunk(s, held)) && s.tracks.Contains(chunk.Track) {
+	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) && (m.writeChunk(s, held) || chunk.IsImmediate) && s.tracks.Contains(chunk.Track) {
 		m.effects.OnChunk(&markChunk(chunk, s.ending.isAnnounced).Chunk)
 	}
 	m.retryParked(s, chunk.Track)
@@ -134,7 +134,9 @@ func (m *Machine) OnFlushed(sequence uint64) {
 		if chunk.sequence = write.sequence; chunk.isFlushed {
 			continue // sweepChunks has written it again.
 		}
-		if chunk.isFlushed = true; chunk.from != "" {
+		if chunk.isFlushed = true; chunk.IsImmediate {
+			continue // No hub waits for it.
+		} else if chunk.from != "" {
 			flushed.add(chunk.from, chunk)
 		}
 		for _, other := range write.stream.peers {
