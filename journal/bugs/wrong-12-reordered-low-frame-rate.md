@@ -26,3 +26,13 @@ hls.js still lost over 1 s of audio in 7 of 12 runs at 1 to 4 fps in Chromium, w
 **Tests.** `TestReorderedVideoAtALowFrameRateIsLive`, and `TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder`, which decodes ten x264 settings with ffmpeg.
 
 **With repeats that leave no holes.** The players were tried again in Chromium at 1, 2 and 4 fps. The browser player showed 67 to 76 pictures and repeats in 15 s over push, with no silence. hls.js lost over 1 s of audio in 7 of 12 runs, and never started in two; without B-frames it lost at most 0.65 s in three. The edge therefore gives LL-HLS the slate for parts that are marked push-only. hls.js then had no silence in five of six runs of 8 s, and 0.9 s in one. `TestPlayerShowsBFramesAtALowFrameRate` and `TestHLSJSKeepsAudioWithBFramesAtALowFrameRate`.
+
+**The limit, measured again.** With the push-only mark ignored, hls.js in Chromium got x264's pyramid of three B-frames, once with the watch page's settings and once with its defaults. Each cell is one run of 8 s on four cores that lost about a third of their time to the hypervisor.
+
+| Frame rate | The page's settings | Defaults |
+|---|---|---|
+| 1 fps | Never started | Never started |
+| 2 fps | Chromium's decoder failed at a picture that is no keyframe | No silence, 39 pictures |
+| 4 fps | No silence, 36 pictures | No silence, 40 pictures |
+
+At 1 fps a picture is presented up to 4 s after it is decoded, and a playlist spans at most 4 s, which probably leaves a stock player no position to start at. Two clean runs at 4 fps do not outweigh the earlier series, which lost audio there too, so the mark stays. A rendition without B-frames needs a transcoder.
