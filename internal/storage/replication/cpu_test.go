@@ -282,3 +282,17 @@ func TestNodeThatShedsVideoStreamsNothing(t *testing.T) {
 	}
 	require.Zero(t, n.machine.GetStreamingShare())
 }
+
+func TestNodeThatWasLateAcceptsNoOriginUntilItsLoadHasSettled(t *testing.T) {
+	n := newLoadedNode()
+	n.run(5*time.Second, 0.2, false)
+	n.state.Lag = 2 * BusyLag
+	n.run(timerInterval, 0.2, false)
+	n.state.Lag = 0
+	n.run(time.Second, 0.1, false)
+	n.offerAllOrigins(flagOptional)
+	require.Empty(t, n.campaigns)
+	n.run(saturationMemory, 0.1, false)
+	n.offerAllOrigins(flagOptional)
+	require.Len(t, n.campaigns, loadedStreamCount)
+}

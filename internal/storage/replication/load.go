@@ -64,7 +64,7 @@ type loadState struct {
 	lastTickInterval            time.Duration
 	// pause is the length of the last gap between ticks that is not yet made up for, at resumedAt.
 	pause, resumedAt time.Duration
-	// unsettledUntil is when the measured utilization will be that of all the node's live media, after a pause.
+	// unsettledUntil is when the measured utilization will be that of all the node's live media, after a pause or a lag.
 	unsettledUntil time.Duration
 	cpu            cpuMeter
 	shedder
@@ -106,7 +106,10 @@ func (m *Machine) updateLoad() {
 	hasSlowTicks := m.isBusy() && min(interval, m.lastTickInterval) > slowTickInterval
 	m.updatedAt, m.lastTickInterval = m.now, interval
 	m.cpu.update(&m.node, interval)
-	m.observePause(interval)
+	if m.observePause(interval); m.isBusy() {
+		// Peers send less to a node that is late, so it then looks idle for a while.
+		m.unsettledUntil = m.now + saturationMemory
+	}
 	sample := 0.0
 	if m.node.Lag > overloadLag || hasSlowTicks || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
 		sample = 1

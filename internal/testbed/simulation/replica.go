@@ -37,6 +37,7 @@ type replica struct {
 	// reads has the messages that wait for their payload, and readCredit the number that may be read in this tick.
 	reads      []queuedRead
 	readCredit float64
+	ranges     rangeSender
 }
 
 // storedRecord has the first bytes of the payload in prefix, from which restoreRecord derives the others.
@@ -54,6 +55,8 @@ type queuedRead struct {
 func (n *node) startReplica() (err error) {
 	r := &replica{node: n, stored: map[media.PartKey]storedRecord{}, outbox: replication.NewOutbox(n)}
 	n.replica, r.machine = r, replication.NewMachine(n.Name, n.world.random.Uint64(), r)
+	r.ranges.replica = r
+	r.machine.SetRangeSender(&r.ranges)
 	r.machine.FinishRestore(nil)
 	r.streaming = streaming.NewMachine(r.machine, (*streamingEffects)(r))
 	n.Handle(streaming.LinkKind, r.receiveStreamingMessage)
@@ -85,10 +88,11 @@ func (r *replica) tick() {
 	r.machine.Tick(r.node.scheduler.now)
 	r.streaming.Tick(r.node.scheduler.now)
 	r.readPayloads()
+	r.ranges.tick()
 	r.node.requestFlush()
 }
 
-// readPayloads sends backlog and repair at the machine's transfer rate.
+// readPayloads sends backlog and single copies at the machine's transfer rate.
 func (r *replica) readPayloads() {
 	r.readCredit = min(r.readCredit, 0) + r.machine.GetTransferRate()*replicationTickInterval.Seconds()
 	for ; len(r.reads) > 0 && r.readCredit > 0; r.reads = r.reads[1:] {
