@@ -102,7 +102,9 @@ func (a *admitter) update(lag httpserver.Lag) {
 	now, cpuTime := a.readClock(), a.readCPUTime()
 	elapsed := max(now-a.sampleTime, admission.Interval/2)
 	// A process that is not running has no pass to time, but its timer is late.
-	sample.Lag, sample.LoopUtilization = max(lag.LongestPass, a.readLinkLag(), elapsed-admission.Interval), float64(lag.BusyTime)/float64(elapsed)
+	sample.Lag = max(lag.LongestPass, a.readLinkLag(), elapsed-admission.Interval)
+	// The loops share fewer threads than the process may use, and are not full before it has them all.
+	sample.LoopUtilization = threads.ReportUtilization(float64(lag.BusyTime) / float64(elapsed))
 	sample.CPUUtilization = float64(cpuTime-a.cpuTime) / float64(elapsed) / cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit()))
 	a.sampleTime, a.cpuTime = now, cpuTime
 	a.controller.SetLimits(newLimits(self.Capacity))

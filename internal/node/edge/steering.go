@@ -29,13 +29,18 @@ type steeringLimiter struct {
 
 // allowJoin counts a join of channel and reports whether it is one of the first maxCount in a window.
 func (l *steeringLimiter) allowJoin(now time.Time, channel string, maxCount int, window time.Duration) bool {
+	return l.countJoin(now, channel, window) <= maxCount
+}
+
+// countJoin counts a join of channel and returns its number in the window, from 1.
+func (l *steeringLimiter) countJoin(now time.Time, channel string, window time.Duration) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now.Sub(l.windowStart).Abs() >= window {
 		l.windowStart, l.counts = now, map[string]int{}
 	}
 	l.counts[channel]++
-	return l.counts[channel] <= maxCount
+	return l.counts[channel]
 }
 
 // findSteeringTarget returns the node at which the plan gathers the viewers of channel.
@@ -53,16 +58,19 @@ func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 }
 
 // selectSiteNode returns the node of this site for a viewer of channel. That is the channel's owner while it has
-// few viewers, so that no other node has to hold it, and otherwise this node. A busy machine is passed over.
+// few viewers, so that no other node has to hold it, and otherwise this node. A busy machine is passed over, but
+// not for the first join of an ownerWindow: an owner spends more on forwarding a channel than on a few viewers.
 func (a *admitter) selectSiteNode(channel string) cluster.Node {
-	env, now := a.service.env, a.service.now()
+	env := a.service.env
 	members := env.Directory.Members()
 	owner, found := members.FindNode(a.service.source.FindSiteOwner(channel))
 	nodeCount := max(1, len(members.InSite(cluster.RoleEdge, env.Self.Site)))
-	preferred, isOwner := "", owner.Name == env.Self.Name
-	if found && owner.Site == env.Self.Site && !isOwner && !owner.Draining && !env.Transport.Peer(owner.Name).Silent &&
-		a.ownerJoins.allowJoin(now, channel, max(1, maxOwnerJoins/nodeCount), ownerWindow) {
-		preferred, isOwner = owner.Name, true
+	joinCount, preferred := a.ownerJoins.countJoin(a.service.now(), channel, ownerWindow), ""
+	isOwner := found && owner.Site == env.Self.Site && !owner.Draining && joinCount <= max(1, maxOwnerJoins/nodeCount) && !env.Transport.Peer(owner.Name).Silent
+	if isOwner && joinCount == 1 {
+		return owner
+	} else if isOwner && owner.Name != env.Self.Name {
+		preferred = owner.Name
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -30,6 +30,8 @@ const (
 	usageWindow = time.Second
 	// maxSingleThreadUsage is the usage in cores, measured on two threads, that one can carry.
 	maxSingleThreadUsage = 0.9
+	// maxReportedUtilization is the mean of ReportUtilization in a usageWindow above which the count rises.
+	maxReportedUtilization = 0.7
 )
 
 // policy is what a kind of process pays to be ready for bursts.
@@ -53,6 +55,16 @@ var adaptedLimit atomic.Int64
 // GetLimit returns the number of threads that the process may use at once.
 func GetLimit() int { return cmp.Or(int(adaptedLimit.Load()), runtime.GOMAXPROCS(0)) }
 
+// reportedUtilization has the latest argument of ReportUtilization, or nil.
+var reportedUtilization atomic.Pointer[float64]
+
+// ReportUtilization takes the share of the last moments in which the busiest goroutines ran or waited for a thread. That
+// exceeds their CPU time where other programs take the processors. It returns the share to expect with all threads.
+func ReportUtilization(utilization float64) float64 {
+	reportedUtilization.Store(&utilization)
+	return utilization * float64(runtime.GOMAXPROCS(0)) / float64(GetLimit())
+}
+
 // Adapt varies GOMAXPROCS between 1 and its present value until ctx ends, and then
 // restores it. It returns at once if another call is in progress.
 func Adapt(ctx context.Context) { adaptCount(ctx, defaultPolicy) }
@@ -70,6 +82,9 @@ func adaptCount(ctx context.Context, policy policy) {
 	startedAt := time.Now()
 	c := controller{policy: policy, limit: limit, count: limit, windowCPUTime: ReadCPUTime()}
 	periodic.Run(ctx, sampleInterval, func() {
+		if utilization := reportedUtilization.Swap(nil); utilization != nil {
+			c.addUtilization(*utilization)
+		}
 		if previous := c.count; c.update(time.Since(startedAt), ReadCPUTime) != previous {
 			runtime.GOMAXPROCS(c.count)
 		}
@@ -83,6 +98,13 @@ type controller struct {
 	sampledAt, burstAt time.Duration
 	// windowCPUTime is the process's CPU time at windowStart.
 	windowStart, windowCPUTime time.Duration
+	// busyThreadSum adds up the threads that reportCount reports of the window found busy.
+	busyThreadSum float64
+	reportCount   int
+}
+
+func (c *controller) addUtilization(utilization float64) {
+	c.busyThreadSum, c.reportCount = c.busyThreadSum+utilization*float64(c.count), c.reportCount+1
 }
 
 // update takes a sample that was due sampleInterval after the last, and returns the count.
@@ -101,7 +123,9 @@ func (c *controller) update(now time.Duration, readCPUTime func() time.Duration)
 	if c.count == 2 && cores < maxSingleThreadUsage {
 		required = 1
 	}
-	if required = max(required, c.minCount); required > c.count || now-c.burstAt >= c.burstMemory {
+	busyThreads := c.busyThreadSum / float64(max(c.reportCount, 1))
+	c.busyThreadSum, c.reportCount = 0, 0
+	if required = max(required, c.minCount, min(int(math.Ceil(busyThreads/maxReportedUtilization)), c.limit)); required > c.count || now-c.burstAt >= c.burstMemory {
 		c.count = required
 	}
 	return c.count

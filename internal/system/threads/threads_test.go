@@ -67,3 +67,19 @@ func TestAdaptRestoresTheLimit(t *testing.T) {
 	Adapt(ctx)
 	require.Equal(t, 3, runtime.GOMAXPROCS(0))
 }
+
+func TestWaitingWorkRaisesTheCountThatUsageAloneWouldKeep(t *testing.T) {
+	p := &simulatedProcess{controller: controller{policy: mediaPolicy, limit: 8, count: 8}}
+	require.Equal(t, 4, p.runFor(15*time.Second, 2))
+	// Other programs take part of each thread's time, so the work of 2 cores occupies 4 threads.
+	runContended := func(duration time.Duration) int {
+		for range duration / sampleInterval {
+			p.addUtilization(min(1, 4/float64(p.count)))
+			p.advance(sampleInterval, 2)
+		}
+		return p.count
+	}
+	require.Equal(t, 6, runContended(usageWindow+sampleInterval))
+	require.Equal(t, 6, runContended(20*time.Second))
+	require.Equal(t, 4, p.runFor(2*usageWindow, 2))
+}
