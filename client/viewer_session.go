@@ -121,12 +121,18 @@ func (v *Viewer) selectClockTrack() Track {
 	return media.TrackAudio
 }
 
+// lacksRendition reports whether a rendition is unavailable, or the link carries none. A transcoder adds renditions without a discontinuity.
+func (v *Viewer) lacksRendition() bool {
+	declared := v.findDeclaredVideo()
+	return declared&^v.available != 0 || declared != 0 && v.selectVideo() == noVideo
+}
+
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
 func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	interval := sessionRefreshInterval
 	if v.fallbackTime > v.sessionTime && !v.lacksAllVideo() || v.trackChange != nil && v.trackChange.time > v.sessionTime {
 		interval = availabilityRefreshInterval / 4
-	} else if v.trackChange != nil || v.options.Protocol == ProtocolHLS && v.findDeclaredVideo()&^v.available != 0 {
+	} else if v.trackChange != nil || v.options.Protocol == ProtocolHLS && v.lacksRendition() {
 		interval = availabilityRefreshInterval
 	}
 	edgeURL := v.route.edge.URL

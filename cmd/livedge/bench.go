@@ -132,6 +132,7 @@ func addOverrideFlags(set *pflag.FlagSet, overrides *scenario.Scenario) {
 	set.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed")
 	set.StringVar(&overrides.PlacementStrategy, "strategy", "", "replace the scenario's placement_strategy")
 	set.StringVar((*string)(&overrides.Release), "release", "", "replace the scenario's release: saved or immediate")
+	set.StringVar((*string)(&overrides.Transcode), "transcode", "", "replace the scenario's transcode: auto, always or off")
 	set.StringSliceVar(&overrides.DisabledSafeguards, "disable-safeguard", nil, "add to the scenario's disabled_safeguards")
 	set.Float64Var(&overrides.Scale.Viewers, "scale-viewers", 0, "replace the scenario's scale.viewers")
 	set.Float64Var(&overrides.Scale.Channels, "scale-channels", 0, "replace the scenario's scale.channels")
@@ -146,6 +147,7 @@ func overrideScenario(s *scenario.Scenario, overrides scenario.Scenario, set *pf
 		s.Seed = overrides.Seed
 	}
 	s.PlacementStrategy, s.Release = cmp.Or(overrides.PlacementStrategy, s.PlacementStrategy), cmp.Or(overrides.Release, s.Release)
+	s.Transcode = cmp.Or(overrides.Transcode, s.Transcode)
 	s.DisabledSafeguards = append(s.DisabledSafeguards, overrides.DisabledSafeguards...)
 	scale := overrides.Scale
 	s.Scale = scenario.Scale{

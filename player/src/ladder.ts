@@ -148,11 +148,20 @@ export class Ladder {
 
   /** Replaces the renditions, and leaves the current one if it is unavailable. */
   setRenditions(now: number, renditions: Rendition[]): void {
-    const hadVideo = this.#findLowest(false) !== AUDIO_ONLY;
+    const formerLowest = this.#findLowest(false);
+    const hadVideo = formerLowest !== AUDIO_ONLY;
     const lowest = renditions.findLastIndex(({ bitrate }) => bitrate > 0);
     this.#renditions = renditions.map((rendition, index) =>
       index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) ? { bitrate: 0, available: false } : rendition,
     );
+    if (this.rendition === AUDIO_ONLY && hadVideo && this.#findLowest(true) > formerLowest && !this.isDelegated(now)) {
+      // A transcoder has added what the edge lacked when it sent too much, so the edge may decide again.
+      const added = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT), 1);
+      if (added > formerLowest) {
+        this.#delegationTime = Math.min(this.#delegationTime, now);
+        this.#switchTo(now, added);
+      }
+    }
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
     if (this.isDelegated(now) && this.#getBitrate(this.rendition) > 0) return;
     let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));

@@ -670,8 +670,11 @@ export class Viewer implements RouterHost {
       const interval = AVAILABILITY_REFRESH_INTERVAL / (this.#trackChange.time > this.#sessionTime ? 4 : 1);
       if (now - this.#sessionTime >= interval) return true;
     }
+    // A transcoder adds renditions without a discontinuity.
+    const needsLower = this.declaredVideo !== 0 && this.#selectedVideo === 0;
     const lacksTrack =
-      this.protocol === "hls" && (this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
+      this.protocol === "hls" &&
+      (needsLower || this.#gapTime > this.#sessionTime || (this.declaredVideo & ~this.available) !== 0);
     const lackInterval = AVAILABILITY_REFRESH_INTERVAL / (this.#gapTime > this.#sessionTime && !this.lacksAllVideo ? 4 : 1);
     // LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
     const stateTime = this.audioTime + AVAILABILITY_REFRESH_INTERVAL;

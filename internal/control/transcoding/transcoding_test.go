@@ -109,3 +109,11 @@ func TestDemandOutlastsItsLastViewerOnlyForARunningTranscoder(t *testing.T) {
 	meter.Advance(now.Add(lingerTime))
 	assert.False(t, meter.NeedsTranscoder(true))
 }
+
+func TestEstimatesAreThoseOfTheDocumentation(t *testing.T) {
+	smooth := newSource(1280, 720, 1_500_000)
+	smooth.FrameRate = 60
+	for source, expected := range map[media.VideoSource][2]float64{newSource(1280, 720, 1_500_000): {0.17, 0.29}, smooth: {0.32, 0.55}, newSource(1920, 1080, 1_500_000): {0.26, 0.40}} {
+		assert.InDeltaSlice(t, expected[:], []float64{PlanLadder(source, false).EstimateCores(), PlanLadder(source, true).EstimateCores()}, 0.006, "%+v", source)
+	}
+}

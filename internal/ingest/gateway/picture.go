@@ -241,20 +241,10 @@ func (a *pictureAssembler) updateConfig(sps *bitstream.SequenceSet, pps []byte) 
 
 // hasRecoveryPoint reports whether an SEI NAL unit has a recovery point message (H.264, 7.3.2.3).
 func hasRecoveryPoint(unit []byte) bool {
-	payload := h264.EmulationPreventionRemove(unit[1:])
-	readNumber := func() (number int) {
-		for digit := 0xff; digit == 0xff && len(payload) > 0; payload = payload[1:] {
-			digit = int(payload[0])
-			number += digit
-		}
-		return number
-	}
-	for len(payload) > 2 {
-		if readNumber() == recoveryPointType {
+	for payloadType := range bitstream.SEIMessages(unit) {
+		if payloadType == recoveryPointType {
 			return true
 		}
-		size := readNumber()
-		payload = payload[min(size, len(payload)):]
 	}
 	return false
 }

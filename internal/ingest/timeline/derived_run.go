@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -56,7 +57,7 @@ type runOutput struct {
 	format *format
 	// The transcoder emits pictures in the order of presentation. The first of awaitedTimes, which are
 	// sorted, becomes the first of awaitedFrames, which are in the order of decoding.
-	awaitedTimes  []time.Duration
+	awaitedTimes  []awaitedTime
 	awaitedFrames []awaitedFrame
 	// encoded has the pictures that wait for the rest of their part, by number. A lost one has no Data.
 	encoded map[uint64]encodedPicture
@@ -64,6 +65,12 @@ type runOutput struct {
 	parts []derivedPart
 	// history ends with the last part. It is empty if that was lost.
 	history bitstream.PictureHistory
+}
+
+type awaitedTime struct {
+	presentationTime time.Duration
+	// userData is an SEI NAL unit of the source's picture, which the derived one gets too.
+	userData []byte
 }
 
 type awaitedFrame struct {
@@ -201,8 +208,8 @@ func (o *runOutput) expectPicture(picture bufferedPicture, writtenCount int, now
 		}
 	}
 	if picture.Action != media.ActionDecode {
-		index, _ := slices.BinarySearch(o.awaitedTimes, picture.PresentationTime)
-		o.awaitedTimes = slices.Insert(o.awaitedTimes, index, picture.PresentationTime)
+		index := sort.Search(len(o.awaitedTimes), func(index int) bool { return o.awaitedTimes[index].presentationTime > picture.PresentationTime })
+		o.awaitedTimes = slices.Insert(o.awaitedTimes, index, awaitedTime{picture.PresentationTime, bitstream.ExtractUserData(picture.Data)})
 		o.awaitedFrames = append(o.awaitedFrames, awaitedFrame{number: picture.number, position: writtenCount, writtenAt: now})
 	}
 }
@@ -218,13 +225,14 @@ func (r *TranscoderRun) AddPicture(picture media.DerivedPicture, now time.Time) 
 		if output.format, err = reuseFormat(config, output.format); err != nil {
 			return fmt.Errorf("configuration from the transcoder: %w", err)
 		}
-		picture.Data = output.format.addParameterSets(picture.Data)
 	}
 	// The decoder has dropped each earlier picture that is still awaited.
-	for len(output.awaitedTimes) > 0 && roundPresentationTime(output.awaitedTimes[0]) <= picture.PresentationTime {
-		encoded, number := encodedPicture{presentationTime: output.awaitedTimes[0]}, output.awaitedFrames[0].number
+	for len(output.awaitedTimes) > 0 && roundPresentationTime(output.awaitedTimes[0].presentationTime) <= picture.PresentationTime {
+		encoded, number := encodedPicture{presentationTime: output.awaitedTimes[0].presentationTime}, output.awaitedFrames[0].number
 		if roundPresentationTime(encoded.presentationTime) == picture.PresentationTime {
-			encoded.isKeyframe, encoded.data = len(picture.Config) > 0, picture.Data
+			if encoded.isKeyframe, encoded.data = len(picture.Config) > 0, slices.Concat(output.awaitedTimes[0].userData, picture.Data); encoded.isKeyframe {
+				encoded.data = output.format.addParameterSets(encoded.data)
+			}
 			if r.isLive {
 				r.meanDelay += (max(now.Sub(output.awaitedFrames[0].writtenAt), 0) - r.meanDelay) / delaySmoothing
 			}

@@ -120,11 +120,22 @@ func (e *exchange) buildLadder(formats *formats, now time.Time) (ladder adaptati
 	return ladder
 }
 
+// findDeclaredFormats returns the formats of the last entry that the response has sent. A player closes a response that switches to another track.
+func (e *exchange) findDeclaredFormats(current *view) *formats {
+	newest := current.newest().formats
+	if sent := current.find(e.push.nextEntry - 1); sent != nil && e.push.adaptive.hasStarted && !e.push.adaptive.controller.IsJoining() {
+		if sent.formats.findLowestRendition() < newest.findLowestRendition() {
+			return sent.formats
+		}
+	}
+	return newest
+}
+
 // adapt measures the connection and applies the controller's decision.
 func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time) {
 	stream, adaptive, elapsed := e.push, e.push.adaptive, now.Sub(e.startTime)
 	newest, formats, sample := current.newest().entry, current.newest().formats, adaptation.Sample(adaptive.socket.Measure())
-	ladder := e.buildLadder(formats, now)
+	ladder := e.buildLadder(e.findDeclaredFormats(current), now)
 	if adaptive.controller == nil {
 		adaptive.controller = adaptation.New(elapsed, sample, toRendition(e.track), stream.request.IsJoin || !stream.request.Resume)
 	}

@@ -183,11 +183,19 @@ func (l *Ladder) Highest() (highest int) {
 
 // SetRenditions replaces the renditions, and leaves the current one if it is unavailable.
 func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
-	hadVideo := l.findLowest(false) != AudioOnly
+	formerLowest := l.findLowest(false)
+	hadVideo := formerLowest != AudioOnly
 	l.renditions = append(l.renditions[:0], renditions...)
 	for index := range l.findLowest(false) {
 		if l.MaxBitrate > 0 && l.renditions[index].Bitrate > l.MaxBitrate {
 			l.renditions[index] = Rendition{}
+		}
+	}
+	if l.current == AudioOnly && hadVideo && l.findLowest(true) > formerLowest && !l.IsDelegated(now) {
+		// A transcoder has added what the edge lacked when it sent too much, so the edge may decide again.
+		if selected := l.selectRendition(l.throughput.estimate(slowSampleCount), 1); selected > formerLowest {
+			l.delegationTime = min(l.delegationTime, now)
+			l.switchTo(now, selected)
 		}
 	}
 	if l.current == AudioOnly && hadVideo || l.current != AudioOnly && l.isAvailable(l.current) {

@@ -72,8 +72,13 @@ func Run(ctx context.Context, options Options) ([]*ShardResult, error) {
 	descriptor.ReserveTable()
 	shards := divideShard(options)
 	tuneRuntime(ctx)
+	encodingStart := time.Now()
+	if err := load.EncodeClips(s); err != nil {
+		return nil, err
+	}
 	if options.Start.IsZero() {
-		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*time.Second)
+		// Each child process starts, and encodes the clips again.
+		options.Start = time.Now().Add(s.Warmup + time.Duration(min(len(shards)-1, 2))*(time.Second+time.Since(encodingStart)))
 	}
 	results, errs := make([]*ShardResult, len(shards)), make([]error, len(shards))
 	var processes sync.WaitGroup

@@ -45,7 +45,7 @@ func (t ThresholdResult) String() string {
 // secondFigures are the figures that the checker also counts for each second.
 var secondFigures = []string{
 	"delay_ms", "healthy_delay_ms", "bitrate_share", "out_of_budget_share", "served_capacity_share", "viewer_seconds",
-	"excluded_seconds", "out_of_budget_seconds", "hold_seconds", "audio_only_seconds", "refused_seconds", "skips", "sessions",
+	"excluded_seconds", "out_of_budget_seconds", "hold_seconds", "audio_only_seconds", "refused_seconds", "pictureless_seconds", "skips", "sessions",
 	"late_share", "late_seconds",
 }
 

@@ -251,7 +251,7 @@ func (s *session) cover(lane int, sample interval) (covered coverage) {
 		covered.maxDelay = max(covered.maxDelay, from-played.findCapture(from), to-played.findCapture(to))
 		covered.hasSkip = covered.hasSkip || played.isAfterSkip && played.from >= sample.from
 		if lane == laneVideo {
-			covered.kilobits += (to - from).Seconds() * (s.channel.Group.GetKbps(played.track.Rendition()) - s.channel.Group.AudioKbps)
+			covered.kilobits += (to - from).Seconds() * s.channel.Group.GetVideoKbps(played.track)
 		}
 	}
 	*spans = slices.DeleteFunc(*spans, func(played span) bool { return played.to <= sample.to })
@@ -291,6 +291,9 @@ func (s *session) takeSamples(until time.Duration) {
 			tally.Counts[countSamples]++
 			if defect != counterCount {
 				tally.Counts[defect]++
+			}
+			if sampleLength-video.played > s.getHoleTolerance(laneVideo) {
+				tally.Counts[countPicturelessSamples]++
 			}
 			if defect == countExcludedSamples {
 				return

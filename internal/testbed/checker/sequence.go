@@ -262,7 +262,8 @@ func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
 	case "ladder-step", "upstream", "expired", "catch-up":
 		isExplained = isPathImpaired || isHostImpaired || isViewerImpaired || s.path.followerUnhealthy.overlaps(from, event.Time)
 	case "host", "new_generation":
-		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired
+		// A transcoder may lose its cores at any time.
+		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired || s.channel.Group.IsDerived(event.Track)
 	case "slow_reader", "viewer-outage":
 		isExplained = isPathImpaired || isViewerImpaired
 	default:

@@ -28,6 +28,7 @@ const (
 	countBytes
 	countRefusedSamples
 	countLateSamples
+	countPicturelessSamples
 	counterCount
 )
 
@@ -124,6 +125,8 @@ type Figures struct {
 	HoldSeconds        float64 `json:"hold_seconds"`
 	AudioOnlySeconds   float64 `json:"audio_only_seconds"`
 	RefusedSeconds     float64 `json:"refused_seconds"`
+	// PicturelessSeconds is all viewing without moving video, also where the path carries none of the host's renditions.
+	PicturelessSeconds float64 `json:"pictureless_seconds"`
 
 	Sessions        int64 `json:"sessions"`
 	Skips           int64 `json:"skips"`
@@ -154,7 +157,7 @@ func (t *Tally) Summarize() Figures {
 		ViewerSeconds: toSeconds(counts[countSamples]), ExcludedSeconds: toSeconds(counts[countExcludedSamples]),
 		OutOfBudgetSeconds: toSeconds(outOfBudgetCount),
 		HoldSeconds:        toSeconds(counts[countHoldSamples]), AudioOnlySeconds: toSeconds(counts[countAudioOnlySamples]),
-		RefusedSeconds: toSeconds(counts[countRefusedSamples]),
+		RefusedSeconds: toSeconds(counts[countRefusedSamples]), PicturelessSeconds: toSeconds(counts[countPicturelessSamples]),
 
 		Sessions: counts[countSessions], Skips: counts[countSkipSamples], Gaps: counts[countGaps], HealthyGaps: counts[countHealthyGaps],
 		Redirects: counts[countRedirects], Refusals: counts[countRefusals], DegradedSignals: counts[countDegradedSignals],

@@ -138,7 +138,7 @@ func describeFrames(samples []history.Sample, fragment []byte, channel *scenario
 		switch {
 		case !isStamped || from > 0 && media.TicksToDuration(decodeTime+duration/2, timescale) < from:
 			return
-		case string(stamp.Channel) != channel.ID || stamp.Track != track:
+		case string(stamp.Channel) != channel.ID || stamp.Track != channel.Group.FindSourceTrack(track):
 			frames.Defect = fmt.Sprintf("holds frame %d of %s/%s", stamp.Index, stamp.Channel, stamp.Track)
 		case frames.Count == 0:
 			// A stamp has the capture time of the frame's presentation time.

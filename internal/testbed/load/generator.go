@@ -125,6 +125,9 @@ type Generator struct {
 
 // New checks that the cluster has the scenario's topology and returns a Generator.
 func New(options Options) (*Generator, error) {
+	if err := EncodeClips(options.Scenario); err != nil {
+		return nil, err
+	}
 	s := options.Scenario
 	g := &Generator{Options: options, channels: s.ListChannels(), nodeByURL: map[string]int{}, siteNodes: make([][]int, len(s.Topology.Sites))}
 	g.playlists = make([]playlistCache, len(g.channels))
@@ -180,7 +183,7 @@ func CreateChannels(ctx context.Context, s *scenario.Scenario, cluster *launcher
 		group.Go(func() error {
 			_, err := cluster.CreateChannel(ctx, launcher.ChannelRequest{
 				ID: channel.ID, StreamKey: deriveStreamKey(cluster, channel.ID), Region: channel.Region, Release: string(cmp.Or(channel.Group.Release, s.Release)),
-				BudgetMilliseconds: channel.Group.Budget.Milliseconds(),
+				BudgetMilliseconds: channel.Group.Budget.Milliseconds(), Transcode: string(s.GetTranscodeMode(channel.Group)),
 			})
 			if status := new(*launcher.StatusError); errors.As(err, status) && (*status).Status == http.StatusConflict {
 				return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -92,17 +93,36 @@ func (s *show) listPublishURLs() (urls []string) {
 	return urls
 }
 
-func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
-	group, ledger := s.channel.Group, newFrameLedger(s.channel.Number, s.keepForReadBack)
+// EncodeClips prepares the real video of s in this process, which takes seconds and must precede the warm-up.
+func EncodeClips(s *scenario.Scenario) error {
+	var encoders errgroup.Group
+	for index := range s.Channels {
+		if group := &s.Channels[index]; group.EncodedWidth > 0 {
+			encoders.Go(func() error {
+				_, err := synthetic.NewSource(describeSource(s, group, s.ChannelPrefix+"0"))
+				return err
+			})
+		}
+	}
+	return encoders.Wait()
+}
+
+func describeSource(s *scenario.Scenario, group *scenario.ChannelGroup, channel string) synthetic.Options {
 	source := synthetic.Options{
-		Channel: s.channel.ID, AudioBitrate: int(group.AudioKbps * 1000), SampleRate: group.AudioSampleRate, FrameRate: group.FrameRate,
-		KeyframeInterval: group.KeyframeInterval, KeyframeSizeFactor: group.KeyframeSize, BitrateVariation: group.BitrateVariation, Seed: s.Scenario.Seed,
+		Channel: channel, AudioBitrate: int(group.AudioKbps * 1000), SampleRate: group.AudioSampleRate, FrameRate: group.FrameRate,
+		KeyframeInterval: group.KeyframeInterval, KeyframeSizeFactor: group.KeyframeSize, BitrateVariation: group.BitrateVariation, Seed: s.Seed,
+		EncodedWidth: group.EncodedWidth, EncodedHeight: group.EncodedHeight,
 	}
 	for _, kbps := range group.LadderKbps {
 		source.VideoBitrates = append(source.VideoBitrates, int(kbps*1000))
 	}
+	return source
+}
+
+func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
+	group, ledger := s.channel.Group, newFrameLedger(s.channel.Number, s.keepForReadBack)
 	err := host.Run(ctx, host.Options{
-		Source: source, EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval, DrainTimeout: group.DrainTimeout,
+		Source: describeSource(s.Scenario, group, s.channel.ID), EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval, DrainTimeout: group.DrainTimeout,
 		Publisher: client.PublisherOptions{
 			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/transcoding"
 	"github.com/sobel-market/livedge/internal/media"
 )
 
@@ -85,4 +87,34 @@ func (s *Scenario) NewRandom(stream, index int) *rand.Rand {
 	mixer := rand.NewPCG(s.Seed^0x9e3779b97f4a7c15, uint64(stream)<<40|uint64(index))
 	mixer.Uint64()
 	return rand.New(rand.NewPCG(mixer.Uint64(), mixer.Uint64()))
+}
+
+// IsDerived reports whether track is below the host's renditions, and so comes from a transcoder.
+func (g *ChannelGroup) IsDerived(track media.Track) bool {
+	return track.IsVideo() && track.Rendition() >= len(g.LadderKbps)
+}
+
+// FindSourceTrack returns the host's track whose frames track has.
+func (g *ChannelGroup) FindSourceTrack(track media.Track) media.Track {
+	return min(track, media.VideoTrack(len(g.LadderKbps)-1))
+}
+
+// GetVideoKbps returns the bitrate of a video track alone. A derived one counts as in the ladder of transcode: auto.
+func (g *ChannelGroup) GetVideoKbps(track media.Track) float64 {
+	source := g.FindSourceTrack(track)
+	kbps := g.LadderKbps[source.Rendition()]
+	if track == source {
+		return kbps
+	}
+	derived := transcoding.PlanLadder(media.VideoSource{Track: source, Width: 1280, Height: 720, Bitrate: int(1000 * kbps)}, false).Renditions
+	return float64(derived[min(int(track-source), len(derived))-1].Bitrate) / 1000
+}
+
+// GetTranscodeMode returns the field of a request that creates the channels of group. It is empty
+// where the default has the same effect, so that a cluster of an earlier release accepts the request.
+func (s *Scenario) GetTranscodeMode(group *ChannelGroup) cluster.TranscodeMode {
+	if s.Transcode == "" && 1000*group.LadderKbps[len(group.LadderKbps)-1] > transcoding.MinAutoBitrate {
+		return cluster.TranscodeOff
+	}
+	return s.Transcode
 }

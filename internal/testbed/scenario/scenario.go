@@ -41,8 +41,10 @@ type Scenario struct {
 
 	DisabledSafeguards []string `json:"disabled_safeguards,omitempty"`
 	// Release is the release policy of the channels.
-	Release           cluster.Release `json:"release,omitempty"`
-	PlacementStrategy string          `json:"placement_strategy,omitempty"`
+	Release cluster.Release `json:"release,omitempty"`
+	// Transcode is the mode of the channels. The default is off.
+	Transcode         cluster.TranscodeMode `json:"transcode,omitempty"`
+	PlacementStrategy string                `json:"placement_strategy,omitempty"`
 
 	// ProbesPerSecond is how many playlists all generators together probe.
 	ProbesPerSecond float64 `json:"probes_per_second"`
@@ -78,6 +80,9 @@ type ChannelGroup struct {
 	AudioSampleRate  int           `json:"audio_sample_rate"`
 	FrameRate        float64       `json:"frame_rate"`
 	KeyframeInterval time.Duration `json:"keyframe_interval"`
+	// EncodedWidth and EncodedHeight are those of synthetic.Options.
+	EncodedWidth  int `json:"encoded_width,omitempty"`
+	EncodedHeight int `json:"encoded_height,omitempty"`
 	// KeyframeSize is the size of a keyframe as a multiple of another frame's.
 	KeyframeSize float64 `json:"keyframe_size"`
 	// BitrateVariation is the largest relative deviation from the nominal bitrate.

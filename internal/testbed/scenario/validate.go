@@ -108,6 +108,7 @@ func (s *Scenario) validate() error {
 	err = config.ValidateSafeguards(s.DisabledSafeguards)
 	v.require(err == nil, "disabled_safeguards", "%v", err)
 	validateRelease(v, s.Release)
+	v.require(s.Transcode == "" || s.Transcode.Validate() == nil, "transcode", "%q must be auto, always or off", s.Transcode)
 	v.require(len(s.Channels) > 0, "channels", "must have at least one group")
 	v.require(len(s.Viewers) > 0, "viewers", "must have at least one cohort")
 	for index, group := range s.Channels {
@@ -168,6 +169,11 @@ func (s *Scenario) validateGroup(v validator, group ChannelGroup) {
 	requireRange(v, "frame_rate", group.FrameRate, 5, 120)
 	requireRange(v, "keyframe_interval", group.KeyframeInterval, 200*time.Millisecond, 10*time.Second)
 	validateRelease(v, group.Release)
+	if group.EncodedWidth != 0 || group.EncodedHeight != 0 {
+		requireRange(v, "encoded_width", group.EncodedWidth, 16, 3840)
+		requireRange(v, "encoded_height", group.EncodedHeight, 16, 3840)
+		v.require(group.EncodedWidth%2+group.EncodedHeight%2 == 0, "encoded_width", "%d and encoded_height %d must be even", group.EncodedWidth, group.EncodedHeight)
+	}
 	if group.Budget != 0 {
 		requireRange(v, "budget", group.Budget, 300*time.Millisecond, 5*time.Second)
 	}

@@ -26,6 +26,9 @@ type Options struct {
 	// VideoBitrates has one value in bit/s for each rendition, from the top
 	// down. A rendition below 200 kbit/s at 30 fps has a blank 16x16 picture.
 	VideoBitrates []int
+	// EncodedWidth and EncodedHeight, unless 0, make each rendition a loop of real video of that size,
+	// which ffmpeg encodes. It has no clock in its picture, and ignores KeyframeSizeFactor and BitrateVariation.
+	EncodedWidth, EncodedHeight int
 	// AudioBitrate is in bit/s. Zero means no audio.
 	AudioBitrate int
 	// SampleRate is 32000, 44100 or 48000 (the default).
@@ -82,6 +85,8 @@ type trackState struct {
 	video  *bitstream.VideoWriter
 	// picture is nil when the bitrate has no room for it.
 	picture *picture
+	// clip replaces video and picture if it is not nil.
+	clip *clip
 }
 
 const (
@@ -120,6 +125,14 @@ func NewSource(options Options) (*Source, error) {
 	}
 	for rendition, bitrate := range options.VideoBitrates {
 		state := &trackState{track: media.VideoTrack(rendition), framesPerSecond: options.FrameRate, bitrate: bitrate}
+		if options.EncodedWidth > 0 {
+			var err error
+			if state.clip, err = loadClip(clipKey{options.EncodedWidth, options.EncodedHeight, bitrate, options.FrameRate, source.keyframeEvery}); err != nil {
+				return nil, err
+			}
+			source.addTrack(state, state.clip.config)
+			continue
+		}
 		if float64(bitrate)/8/options.FrameRate >= minPictureFrameSize {
 			state.video = bitstream.NewVideoWriter(pictureSizes[rendition][0], pictureSizes[rendition][1])
 			state.picture = newPicture(state.video, options.Channel)
@@ -174,7 +187,9 @@ func (s *Source) Next() Frame {
 	state.nextIndex++
 	stamp := Stamp{Channel: s.channel, Track: frame.Track, Index: frame.Index, CaptureTime: frame.CaptureTime}
 	meanSize := float64(state.bitrate) / 8 / state.framesPerSecond
-	if state.video == nil {
+	if state.clip != nil {
+		frame.Keyframe, frame.Data = frame.Index%s.keyframeEvery == 0, state.clip.encodeFrame(stamp)
+	} else if state.video == nil {
 		state.credit += meanSize
 		audio := toneFrame
 		if interval := s.options.AudioMarkInterval; interval > 0 && frame.Index%interval == 0 {
