@@ -91,12 +91,15 @@ func (s *Scenario) NewRandom(stream, index int) *rand.Rand {
 
 // IsDerived reports whether track is below the host's renditions, and so comes from a transcoder.
 func (g *ChannelGroup) IsDerived(track media.Track) bool {
-	return track.IsVideo() && track.Rendition() >= len(g.LadderKbps)
+	return len(g.LadderKbps) > 0 && track.Rendition() >= len(g.LadderKbps)
 }
 
 // FindSourceTrack returns the host's track whose frames track has.
 func (g *ChannelGroup) FindSourceTrack(track media.Track) media.Track {
-	return min(track, media.VideoTrack(len(g.LadderKbps)-1))
+	if g.IsDerived(track) {
+		return media.VideoTrack(len(g.LadderKbps) - 1)
+	}
+	return track
 }
 
 // GetVideoKbps returns the bitrate of a video track alone. A derived one counts as in the ladder of transcode: auto.
