@@ -16,8 +16,8 @@ const (
 	// below which a node ends its own grouping of frames, which it starts at 81%.
 	usableEdgeCPUShare = 0.73
 	// cpuReserveShare of a site's CPU is not spent on delay that no budget needs, and neither is
-	// what growthHorizon rounds of the audience's growth would take.
-	cpuReserveShare = 0.08
+	// what growthHorizon rounds of the audience's growth would take, up to maxReservedGrowth times the present use.
+	cpuReserveShare, maxReservedGrowth = 0.08, 2
 	// A form meets a budget if it leaves at most lateTolerance more of the viewing time late than single frames.
 	lateTolerance = 0.05
 	// overloadPrice, in viewer-milliseconds for each core, is what CPU time is worth at a site above its limit.
@@ -36,7 +36,7 @@ func (s *siteState) updateViewerGrowth() float64 {
 // setCPUReserve takes the result of updateViewerGrowth.
 func (s *Site) setCPUReserve(growth float64) {
 	if cpu := &s.Resources[dimensionCPU]; cpu.Limit > 0 {
-		cpu.Reserve = min(cpuReserveShare*cpu.Limit+growthHorizon*growth*cpu.Used, cpu.Limit)
+		cpu.Reserve = min(cpuReserveShare*cpu.Limit+min(growthHorizon*growth, maxReservedGrowth)*cpu.Used, cpu.Limit)
 	}
 }
 

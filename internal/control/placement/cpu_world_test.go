@@ -38,10 +38,10 @@ func newCPUWorkload(capacityShare float64, strategy string) cpuWorkload {
 }
 
 var (
-	worldBudgets = []time.Duration{500 * time.Millisecond, 600 * time.Millisecond, 750 * time.Millisecond, time.Second, 1500 * time.Millisecond}
+	worldBudgets = []time.Duration{500 * time.Millisecond, 550 * time.Millisecond, 650 * time.Millisecond, time.Second, 1500 * time.Millisecond}
 	// worldAges has the age of a part's end at the site, by origin region.
-	worldAges    = []float64{180, 200, 270}
-	worldRegions = []string{"near", "middle", "far"}
+	worldAges    = []float64{190, 290, 230}
+	worldRegions = []string{"near", "far", "degraded"}
 )
 
 const (
@@ -106,7 +106,7 @@ func newCPUWorld(t testing.TB, workload cpuWorkload) *cpuWorld {
 
 // computeCPU returns the cores for viewerCount viewers of feedCount feeds.
 func (w *cpuWorld) computeCPU(viewerCount, feedCount, chunkLength, writeInterval float64) float64 {
-	chunkShare := map[float64]float64{0: 1, 100: 0.5}[chunkLength]
+	chunkShare := map[float64]float64{0: 1, 100: 0.25}[chunkLength]
 	if viewerCount == 0 || writeInterval >= partDuration {
 		chunkShare = 0
 	}
@@ -173,9 +173,9 @@ func (w *cpuWorld) buildReport() *plan.Report {
 		if region == len(worldRegions)-1 && w.faultStart <= w.round && w.round < w.faultEnd {
 			age += w.addedDelay
 		}
-		wait := max(chunkLength, w.writeInterval, frameDuration-15)
+		wait := max(map[float64]float64{100: 110, partDuration: partDuration}[chunkLength], w.writeInterval, frameDuration-15)
 		if channel.ReadyAge = toDelay(age); wait < partDuration && feed.viewerCount > 0 {
-			channel.ChunkAge = toDelay(age + max(chunkLength, frameDuration-15))
+			channel.ChunkAge = toDelay(age + chunkLength*0.67 + frameDuration - 15)
 		}
 		cores += w.computeCPU(float64(feed.viewerCount), 1, chunkLength, w.writeInterval)
 		for range feed.viewerCount {

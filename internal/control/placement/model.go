@@ -15,6 +15,8 @@ const (
 	frameDuration = 1000.0 / 30
 	// Our players play playerMargin after the latest arrival that they have seen, or immediateMargin with cluster.ReleaseImmediate.
 	playerMargin, immediateMargin = 100, 50
+	// The audio that just misses a group of frames waits for the next one, and is older than its video by groupAudioWait.
+	groupAudioWait = 20
 	// hlsHoldBack is PART-HOLD-BACK, which a stock LL-HLS player keeps.
 	hlsHoldBack = 650
 )
@@ -189,6 +191,9 @@ func (f *Feed) modelPlayout(site *Site, form Form) playout {
 	delays := f.computePlayout(f.Upstream+site.Transit, form)
 	if delays.push -= f.Jitter; form.isStreamed() {
 		delays.push -= f.Lead
+	}
+	if form.isStreamed() && form.ChunkMilliseconds > 0 {
+		delays.push += groupAudioWait
 	}
 	return delays
 }

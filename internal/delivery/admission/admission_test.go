@@ -589,6 +589,16 @@ func TestStreamingViewersGetLongerChunksBeforeABusyMachineRedirects(t *testing.T
 	require.Zero(t, node.WriteInterval())
 }
 
+func TestNodeWithinItsCPULimitStreamsOnABusyMachine(t *testing.T) {
+	node := New(Limits{HasCPULimit: true})
+	for step := range 50 {
+		node.Update(time.Duration(step)*Interval, Sample{
+			ViewerCount: 400, StreamingViewerCount: 400, LoopUtilization: 0.2, CPUUtilization: 0.25, Machine: Machine{ID: "shared", Utilization: 0.9},
+		})
+	}
+	require.Zero(t, node.WriteInterval())
+}
+
 func TestRecommendationsKeepASlowMachineFromRedirecting(t *testing.T) {
 	m := newModel(Limits{}, 100_000, "wa0", "wa1", "wa2")
 	for _, node := range m.nodes {

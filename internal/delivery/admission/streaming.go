@@ -28,7 +28,12 @@ func weighViewers(sample Sample, writeInterval time.Duration) float64 {
 
 // updateWriteInterval gives up the delay of streaming viewers before the node becomes full or its machine busy.
 func (c *Controller) updateWriteInterval(sample Sample) {
-	switch load := max(c.load.measureProcessors(), c.load.machine.Utilization/maxMachineUtilization); {
+	load := c.load.measureProcessors()
+	// A node with a CPU limit shares its machine by design, and cannot relieve it by more than that limit.
+	if !c.load.limits.HasCPULimit {
+		load = max(load, c.load.machine.Utilization/maxMachineUtilization)
+	}
+	switch {
 	case load < shortenLoad && c.reduction == 0:
 		c.writeInterval = max(0, c.writeInterval-shortenStep)
 	case load < lengthenLoad || sample.StreamingViewerCount == 0 || sample.ViewerCount < minViewerLimit:

@@ -60,13 +60,19 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 		return
 	}
 	index := max(s.window.newestSaved, 1)
-	if length > 0 && track.IsVideo() && sub.isStreaming(media.TrackAudio) {
-		if audio := sub.listForwardable(nil, media.TrackAudio); len(audio) > 0 && !sub.sendChunks(audio, index) {
-			feed.interrupted = feed.interrupted.With(media.TrackAudio)
-		}
-	}
+	sub.sendGroupAudio(track, index)
 	if !sub.sendChunks(unsent, index) {
 		feed.interrupted = feed.interrupted.With(track)
+	}
+}
+
+// sendGroupAudio precedes a group of chunks of track. If that is video, it sends the audio
+// that has been collected, saved or not, which would otherwise wait for the next group.
+func (sub *subscriber) sendGroupAudio(track media.Track, index uint64) {
+	if s := sub.stream; sub.chunkLength > 0 && track.IsVideo() && sub.isStreaming(media.TrackAudio) {
+		if audio := sub.appendUnsent(nil, s.chunks[media.TrackAudio].listOpen(s.epoch)); len(audio) > 0 && !sub.sendChunks(audio, index) {
+			sub.chunks.interrupted = sub.chunks.interrupted.With(media.TrackAudio)
+		}
 	}
 }
 

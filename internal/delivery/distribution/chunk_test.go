@@ -147,7 +147,7 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 		for _, form := range []struct {
 			milliseconds    uint8
 			messagesPerPart float64
-		}{{0, chunksPerPart}, {100, 2.1}, {plan.WholeParts, 0}, {0, chunksPerPart}} {
+		}{{0, chunksPerPart}, {100, 2.25}, {plan.WholeParts, 0}, {0, chunksPerPart}} {
 			assignment := plan.Assignment{Cut: plan.DefaultCut, ChunkMilliseconds: form.milliseconds}
 			s.setAssignment(assignment, false)
 			time.Sleep(5 * time.Second)

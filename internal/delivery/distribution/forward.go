@@ -53,6 +53,9 @@ func (sub *subscriber) sendPart(r *row, track media.Track, flags itemFlags) bool
 	if !shouldRebuild {
 		return sub.sendSlot(itemPart, r, track, flags)
 	}
+	if len(missing) > 0 {
+		sub.sendGroupAudio(track, r.index)
+	}
 	return (len(missing) == 0 || sub.sendChunks(missing, r.index)) && sub.sendSlot(itemRebuild, r, track, flags)
 }
 
