@@ -144,10 +144,11 @@ func TestChunkLengthTradesDelayForMessages(t *testing.T) {
 		v := s.startViewer(other, testChannel, topDemand)
 		time.Sleep(time.Second)
 		const partCount = 20
+		// At 100 ms a part has two groups. Audio that just misses the second one takes a third message.
 		for _, form := range []struct {
 			milliseconds    uint8
 			messagesPerPart float64
-		}{{0, chunksPerPart}, {100, 2.25}, {plan.WholeParts, 0}, {0, chunksPerPart}} {
+		}{{0, chunksPerPart}, {100, 2.5}, {plan.WholeParts, 0}, {0, chunksPerPart}} {
 			assignment := plan.Assignment{Cut: plan.DefaultCut, ChunkMilliseconds: form.milliseconds}
 			s.setAssignment(assignment, false)
 			time.Sleep(5 * time.Second)
