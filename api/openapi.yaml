@@ -906,4 +906,10 @@ components:
                       type: object
                       description: Each node starts at most feeds_per_second new feeds at rendition_cap, and the others at the lowest rendition.
                       properties: {rendition_cap: {type: integer}, feeds_per_second: {type: number}}
+                    entry_forms:
+                      type: object
+                      description: The form in which new feeds start while CPU is scarce, by origin region and from each budget on. The empty key stands for any other region.
+                      additionalProperties: {type: array, items: {type: object, properties: {min_budget_ms: {type: integer}, cut: {type: integer}, chunk_ms: {type: integer}}}}
+                    cpu_factor: {type: number, description: Measured CPU time over that of the controller's model.}
+                    write_interval_ms: {type: number, description: The nodes' mean time between two writes that they impose on all channels for lack of CPU time.}
                     resources: {$ref: "#/components/schemas/Resources"}
