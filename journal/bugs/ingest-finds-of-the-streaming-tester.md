@@ -1,4 +1,4 @@
-# Six finds in ingest
+# Seven finds in ingest
 
 **Found by** an independent tester, a model, on real processes. Each fix has a test that failed first, except the WHIP clock's, whose old interface is gone.
 
@@ -10,3 +10,4 @@
 | A refused or abandoned WHIP request disconnected the live host | The session started before the offer was read | SRT and WHIP replace a host with their first media. RTMP still does at its request |
 | One lost SRT handshake response failed the connection | gosrt 0.14.0 ignores a repeated conclusion | gosrt 0.19.0 |
 | After SRT lost a keyframe, the pictures that depend on it were recorded as valid | A report of loss did not wait for a keyframe | It does after several lost pictures, or if the next `frame_num` is 1. Waiting after every loss, as for WHIP, was rejected, because SRT cannot request a keyframe |
+| Over SRT, 1 fps had a delay of 1.76 s, and 0.5 fps did not play | A picture without a PES length waited for the next one while audio kept arriving | 100 ms of following audio ends it: 1.05 s and 0.86 s. Ending it at a stuffed packet was rejected, because the standard allows stuffing anywhere |

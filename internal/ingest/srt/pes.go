@@ -29,6 +29,8 @@ type elementaryStream struct {
 	// pes is incomplete, or nil while the stream waits for a start. arrivedAt is the arrival of its latest packet.
 	pes       []byte
 	arrivedAt time.Time
+	// followingAudioTime is the decode time of the first audio after that packet, or 0.
+	followingAudioTime time.Duration
 	// decodeTime and compositionOffset are those of the latest PES with timestamps.
 	decodeTime, compositionOffset time.Duration
 }
@@ -55,7 +57,7 @@ func (e *elementaryStream) addPacket(packet []byte, arrivedAt time.Time, write f
 	} else if e.pes == nil {
 		return err
 	}
-	e.pes, e.arrivedAt = append(e.pes, payload...), arrivedAt
+	e.pes, e.arrivedAt, e.followingAudioTime = append(e.pes, payload...), arrivedAt, 0
 	if size := findPESSize(e.pes); size > 0 && len(e.pes) >= size {
 		e.flush(write)
 	} else if len(e.pes) > maxPESSize {

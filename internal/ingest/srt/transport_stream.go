@@ -19,6 +19,8 @@ const (
 	syncByte   = 0x47
 	// flushTimeout is how long a video PES without a length waits for more data. Otherwise only the next PES ends it.
 	flushTimeout = 500 * time.Millisecond
+	// maxInterleavedAudio is the longest audio between two packets of one picture. A stall of the connection does not count.
+	maxInterleavedAudio = 100 * time.Millisecond
 	// mediaTimeout is how long an encoder may keep its connection without sending media.
 	mediaTimeout = 30 * time.Second
 	// maxSkippedBytes is how much consecutive input may lack a sync byte or an entry in the program map.
@@ -197,6 +199,19 @@ func (s *transportStream) writePES(stream *elementaryStream, pes []byte) {
 			stream.decodeTime, stream.compositionOffset = s.clock.convert(header.decodeTicks, header.presentationTicks)
 		}
 		packet.DecodeTime, packet.CompositionOffset = stream.decodeTime, stream.compositionOffset
-		s.queue.WritePacket(packet)
+		if s.queue.WritePacket(packet); !stream.isVideo {
+			s.flushPassedPictures(stream.decodeTime)
+		}
+	}
+}
+
+// flushPassedPictures ends each PES without a length that maxInterleavedAudio has followed, up to audioTime.
+func (s *transportStream) flushPassedPictures(audioTime time.Duration) {
+	for _, stream := range s.streams {
+		if stream.followingAudioTime == 0 {
+			stream.followingAudioTime = audioTime
+		} else if stream.isVideo && stream.isUnbounded() && audioTime-stream.followingAudioTime >= maxInterleavedAudio {
+			stream.flush(s.writePES)
+		}
 	}
 }

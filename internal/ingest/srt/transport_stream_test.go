@@ -146,3 +146,16 @@ func TestStreamIDHasTwoForms(t *testing.T) {
 	require.Equal(t, map[string]string{"r": "ch0", "s": "key"}, parseStreamID("ch0:key\n"))
 	require.Equal(t, map[string]string{"r": "ch0", "s": "key", "m": "publish"}, parseStreamID("#!::m=publish,r=ch0,s=key"))
 }
+
+func TestPictureWithoutALengthDoesNotWaitForTheNextOne(t *testing.T) {
+	const audioTicks, audioCount = 1920, 40
+	// The multiplexer gives no length to a picture of this size.
+	frames := generateVideoFrames(1, 70_000)
+	for index := range audioCount {
+		frames = append(frames, testFrame{ticks: int64(index) * audioTicks, data: []byte{1}})
+	}
+	packets, _, _ := demultiplex(multiplex(t, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, frames))
+	position := slices.IndexFunc(packets, func(packet source.Packet) bool { return packet.IsVideo })
+	require.Len(t, packets[position].Data, 70_000)
+	require.LessOrEqual(t, position, 6, "audio frames before the picture")
+}
