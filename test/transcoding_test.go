@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,7 +35,11 @@ var slowLastMile = emulator.Conditions{Delay: emulator.Duration(30 * time.Millis
 func startSingleRenditionShow(t *testing.T, url string) {
 	clip := encodeClip(t, "30", "-t", "4", "-s", chooseLength("320x180", "1280x720"), "-g", "60", "-tune", "zerolatency",
 		"-b:v", "1500k", "-minrate", "1500k", "-maxrate", "1500k", "-bufsize", "750k", "-x264-params", "nal-hrd=cbr")
-	publish := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", "flv", url)
+	format := "flv"
+	if strings.HasPrefix(url, "srt:") {
+		format = "mpegts"
+	}
+	publish := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", format, url)
 	require.NoError(t, publish.Start())
 	t.Cleanup(func() { _ = publish.Wait() })
 }
@@ -201,4 +207,101 @@ func TestTranscodingIsRefusedWithoutFFmpeg(t *testing.T) {
 	watchShow(t, setLastMile(t, running, "west-1", slowLastMile), client.ProtocolPush)
 	assert.Contains(t, waitForTranscoding(t, running, "show", transcoding.StateWaiting, "").Reason, "needs ffmpeg")
 	api.waitForShowState("show", "live")
+}
+
+func TestTranscodersShareTheCoresOfARegionAndBadVideoStopsOnlyItsOwn(t *testing.T) {
+	requireProgram(t, "ffmpeg")
+	layout := newSmallTopology()
+	layout.Sites, layout.Regions[0].Nodes = layout.Sites[1:], 2
+	// Each node has cores for one transcoder of startSingleRenditionShow.
+	layout.Regions[0].TranscodeCores = new(chooseLength(0.06, 0.3))
+	running := startCluster(t, launcher.Options{Topology: layout})
+	edgeURL, api := running.InSite("west-1")[0].HTTPURL, newAPIClient(t, running)
+	// Three channels have one origin.
+	byOrigin := map[string][]launcher.Channel{}
+	var shared []launcher.Channel
+	for index := 0; len(shared) < 3; index++ {
+		channel := createTranscodedChannel(t, running, fmt.Sprint("ch", index), cluster.TranscodeOff)
+		origin := api.getReplicas(channel.ID)[0]
+		byOrigin[origin] = append(byOrigin[origin], channel)
+		shared = byOrigin[origin]
+	}
+	var nodes []string
+	for _, channel := range shared[:2] {
+		startSingleRenditionShow(t, channel.SRTURLs[0])
+		api.call(http.StatusOK, "PATCH /v1/channels/"+channel.ID, `{"transcode": "always"}`)
+		status := waitForTranscoding(t, running, channel.ID, transcoding.StateRunning, "")
+		nodes = append(nodes, status.Node)
+	}
+	origin := api.getReplicas(shared[0].ID)[0]
+	require.Equal(t, origin, nodes[0], "the origin's own cores add the least delay")
+	require.NotEqual(t, origin, nodes[1])
+	waitForDerivedParts(t, edgeURL, shared[1].ID)
+	t.Logf("remote: %+v", waitForTranscoding(t, running, shared[1].ID, transcoding.StateRunning, ""))
+
+	// Every slice of this video refers to a missing PPS.
+	video := encodeVideo(t, "-s 320x180 -b:v 1500k -x264-params sps-id=1")
+	other := encodeVideo(t, "-s 320x180")
+	api.call(http.StatusOK, "PATCH /v1/channels/"+shared[2].ID, `{"transcode": "always"}`)
+	publishVideoLoop(t, running, shared[2], encodeAVCConfig([][]byte{other.SPS}, [][]byte{other.PPS}), video)
+	assert.Contains(t, waitForTranscoding(t, running, shared[2].ID, transcoding.StateWaiting, "").Reason, "transcode_cores")
+	api.call(http.StatusOK, "PATCH /v1/channels/"+shared[0].ID, `{"transcode": "off"}`)
+	assert.Contains(t, waitForTranscoding(t, running, shared[2].ID, transcoding.StateFailed, "").Reason, "ffmpeg")
+	api.waitForShowState(shared[2].ID, "live")
+	waitForDerivedParts(t, edgeURL, shared[1].ID)
+}
+
+// waitForDerivedParts waits until the edge serves the newest segment of v1.
+func waitForDerivedParts(t *testing.T, edgeURL, channel string) {
+	t.Helper()
+	waitUntil(t, 40*time.Second, func() error {
+		base := edgeURL + "/live/" + channel + "/v1/"
+		segments := regexp.MustCompile(`s\d+\.m4s`).FindAllString(waitForBody(t, base+"playlist.m3u8"), -1)
+		if len(segments) == 0 {
+			return errors.New("the playlist has no segment")
+		}
+		// Without fallback=slate, the URL has only the transcoder's pictures.
+		_, _, err := fetchBody(t.Context(), base+segments[len(segments)-1]) //nolint:bodyclose // fetchBody closes it.
+		return err
+	})
+}
+
+// waitForPictureSize waits until the page has decoded further pictures, and shows one whose size is accepted.
+func (b *browser) waitForPictureSize(isAccepted func(width, height int) bool) {
+	b.t.Helper()
+	const expression = `(({videoWidth, videoHeight} = {}, quality) => [videoWidth, videoHeight, quality])(document.querySelector("video"), document.querySelector("video")?.getVideoPlaybackQuality().totalVideoFrames).map(value => value ?? 0)`
+	firstCount := -1
+	waitUntil(b.t, 60*time.Second, func() error {
+		shown := evaluate[[]int](b, expression)
+		if !isAccepted(shown[0], shown[1]) || firstCount < 0 {
+			firstCount = shown[2]
+		}
+		if shown[2] < firstCount+30 {
+			return fmt.Errorf("the picture has %dx%d pixels, and %d have been decoded since the size was accepted", shown[0], shown[1], shown[2]-firstCount)
+		}
+		return nil
+	})
+}
+
+func TestBrowsersOnASlowLinkShowDerivedRenditions(t *testing.T) {
+	runInBrowserSlot(t)
+	pageURL := serveStockPlayers(t)
+	running, channel := startSingleSite(t)
+	startSingleRenditionShow(t, channel.RTMPURLs[0])
+	waitForPlaylist(t, running.InSite("west-1")[0].HTTPURL+"/live/show/index.m3u8")
+	slowURL, tab := setLastMile(t, running, "west-1", slowLastMile), startBrowser(t)
+	isDerived := func(_, height int) bool { return height > 36 && height < chooseLength(180, 720) }
+	tab.run(chromedp.Navigate(slowURL + "/watch/show"))
+	tab.waitForPictureSize(isDerived)
+	recording := tab.readRecording(time.Time{})
+	// The source's first pictures may be shown before the link falls behind.
+	_, position := recording.findLongestFreeze()
+	if len(recording.Frames) < 2 || position >= len(recording.Frames) || recording.Frames[position].Shown-recording.Frames[max(position-1, 0)].Shown < 300 {
+		position = 0
+	}
+	checkTarget(t, "time from the join until a moving picture", recording.Frames[position].Shown-recording.Joined, 3000)
+	t.Log(recording.States)
+
+	tab.openStockPlayer(pageURL, "hls.js", slowURL+"/live/show/index.m3u8")
+	tab.waitForPictureSize(isDerived)
 }

@@ -138,3 +138,22 @@ func TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource(t *testing
 		}
 	}
 }
+
+func TestRecordingHasBothADerivedRenditionAndTheHostsLaterOneOnItsTrack(t *testing.T) {
+	source, late := encodeClip(t, "-s 320x180 "), encodeClip(t, "-s 256x144 -t 2.5 -an")
+	for _, next := range late.arrivals {
+		next.TrackID, next.at, next.Timestamp = 1, next.at+3*time.Second, next.Timestamp+3000
+		source.arrivals = append(source.arrivals, next)
+	}
+	p := runTranscodedPipeline(t, source.arrivals, 1250*time.Millisecond, true)
+	derivedCount := 0
+	for _, record := range p.records {
+		if trackEntry, _ := record.Entry.FindTrack(media.VideoTrack(1)); trackEntry.IsDerived && p.payloads[media.PartKey{Track: trackEntry.Track, Index: record.Entry.Index}] != nil {
+			derivedCount += trackEntry.FrameCount
+		}
+	}
+	require.Greater(t, derivedCount, 30)
+	recorded := decodeFile(t, p.exportRecording(media.VideoTrack(1)))
+	assert.Equal(t, listChecksums(late.pictures), listChecksums(removeOthers(slices.Clone(recorded), late.pictures)))
+	assert.GreaterOrEqual(t, len(recorded), len(late.pictures)+derivedCount)
+}

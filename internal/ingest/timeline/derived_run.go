@@ -18,8 +18,9 @@ const (
 	maxTranscodeDelay = 500 * time.Millisecond
 	// delaySmoothing is the number of pictures that the mean delay covers.
 	delaySmoothing = 32
-	// lateRunPause is how long a transcoder that was late only decodes.
-	lateRunPause = 2 * time.Second
+	// A transcoder that is late again within maxLatePause of its return only decodes for twice as long as before, from minLatePause on.
+	minLatePause = 250 * time.Millisecond
+	maxLatePause = 4 * time.Second
 )
 
 // TranscoderRun is what a Cutter knows of one transcoder process. Its methods need the Cutter's lock.
@@ -46,6 +47,7 @@ type TranscoderRun struct {
 	// keyframeNumber and keyframeTime, its presentation time, are those of the latest picture that had to be a keyframe.
 	keyframeNumber uint64
 	keyframeTime   time.Duration
+	latePause      time.Duration
 	pausedUntil    time.Time
 	meanDelay      time.Duration
 }
@@ -133,7 +135,10 @@ func (r *TranscoderRun) MeasureDelay(now time.Time) (delay time.Duration) {
 // continuesAt reports whether the next entry, in which source is present, can have the run's pictures without a new keyframe.
 func (r *TranscoderRun) continuesAt(source media.TrackEntry, now time.Time) bool {
 	if r.isLive && r.MeasureDelay(now) > maxTranscodeDelay {
-		r.isLive, r.pausedUntil = false, now.Add(lateRunPause)
+		if r.latePause = min(2*r.latePause, maxLatePause); now.Sub(r.pausedUntil) > maxLatePause {
+			r.latePause = minLatePause
+		}
+		r.isLive, r.pausedUntil = false, now.Add(r.latePause)
 	}
 	return r.isLive && (source.FirstFrame == r.namedEnd || source.Keyframe)
 }

@@ -151,6 +151,8 @@ type simulation struct {
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.
 	declarationWindow time.Duration
+	// afterStep may be nil.
+	afterStep func()
 }
 
 func newSimulation(t *testing.T) *simulation {
@@ -237,6 +239,9 @@ func (s *simulation) advance(target time.Duration) {
 		if len(s.failovers) > 0 && s.failovers[0] <= s.now {
 			s.failovers = s.failovers[1:]
 			s.failOver()
+		}
+		if s.afterStep != nil {
+			s.afterStep()
 		}
 	}
 }

@@ -62,7 +62,9 @@ func (e *exchange) switchTrack(output *httpserver.Output, track media.Track, ind
 	if adaptive := e.push.adaptive; adaptive != nil && e.push.switchReason != push.SwitchAvailability && track != media.TrackIndex && e.track != media.TrackIndex {
 		adaptive.controller.ObserveSwitch(now.Sub(e.startTime))
 	}
-	e.setVideoTrack(track)
+	if e.setVideoTrack(track); e.push.gapCause == push.CauseHost {
+		e.push.gapCause = push.CauseKeyframe // Only the previous track was absent.
+	}
 	e.push.video = trackOutput{}
 	e.announceTrack(output, index, now)
 }

@@ -15,12 +15,15 @@ import (
 // frameKey identifies and orders the frames of a track.
 type frameKey struct {
 	// era is from indexSummary.eras.
-	era             int
-	session, number uint64
+	era     int
+	session uint64
+	// phase is from indexSummary.findPhase.
+	phase  int
+	number uint64
 }
 
 func compareKeys(a, b frameKey) int {
-	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.session, b.session), cmp.Compare(a.number, b.number))
+	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.session, b.session), cmp.Compare(a.phase, b.phase), cmp.Compare(a.number, b.number))
 }
 
 // Run is consecutive frames of one track that an entry names, in a part or in a backlog record.
@@ -137,10 +140,20 @@ func (s *indexSummary) listRanges(record *media.IndexRecord, track media.Track) 
 		if _, isKnown := s.eras[run.Session]; !isKnown {
 			s.eras[run.Session] = s.era
 		}
-		added.key = frameKey{s.eras[run.Session], run.Session, run.First}
+		added.key = frameKey{s.eras[run.Session], run.Session, s.findPhase(track, record.Entry.Index, run.IsBacklog), run.First}
 		ranges = append(ranges, added)
 	}
 	return ranges, err
+}
+
+// findPhase returns how often track has changed between the host's frames and derived ones, which have the numbers of another
+// track, up to the entry at index. A backlog record has only the host's.
+func (s *indexSummary) findPhase(track media.Track, index uint64, isBacklog bool) int {
+	phase, _ := slices.BinarySearch(s.phaseStarts[track], index+1)
+	if isBacklog {
+		return phase &^ 1
+	}
+	return phase
 }
 
 // loadedRange is a frameRange that has been read. frames is empty if its slot is.

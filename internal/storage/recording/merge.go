@@ -104,7 +104,7 @@ func (t *trackSummary) findStartKeyframe(ctx context.Context) error {
 			if !frame.Keyframe || frame.CaptureTime.After(summary.selection.From) {
 				continue
 			}
-			t.firstRange, t.startKey, summary.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, frame.Number}, frame.CaptureTime
+			t.firstRange, t.startKey, summary.startTime = loaded.frameRange, &frameKey{loaded.key.era, loaded.Session, loaded.key.phase, frame.Number}, frame.CaptureTime
 			if !frame.CaptureTime.Add(frame.CompositionOffset).After(summary.selection.From) {
 				return nil
 			}
@@ -156,7 +156,7 @@ func (t *trackSummary) sortRanges(ctx context.Context) iter.Seq2[*frameRange, er
 				return
 			}
 			for _, named := range ranges {
-				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.First + uint64(named.Count)}, *t.startKey) >= 0 {
+				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.key.phase, named.First + uint64(named.Count)}, *t.startKey) >= 0 {
 					waiting = slices.Insert(waiting, sort.Search(len(waiting), func(position int) bool { return compareKeys(waiting[position].key, named.key) > 0 }), named)
 				}
 			}
@@ -185,7 +185,7 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 				yield(nil, err)
 				return
 			}
-			if loaded.Session != next.session {
+			if loaded.Session != next.session || loaded.key.phase != next.phase {
 				if missing != nil && !yield(missing, nil) {
 					return
 				}

@@ -41,6 +41,8 @@ type indexSummary struct {
 	// eras counts how often the sessions have decreased before each one, which takes a backward step of cluster time.
 	eras map[uint64]int
 	era  int
+	// phaseStarts has the indexes from which each track is derived and the host's, in turn.
+	phaseStarts [media.TrackCount][]uint64
 }
 
 // offAirSpan is capture time without entries of a show. The file leaves out the part of it that has no frames.
@@ -90,6 +92,11 @@ func (s *indexSummary) addRecord(previous, record *media.IndexRecord) error {
 	s.indexSpans[len(s.indexSpans)-1].Next = entry.Index + 1
 	if cause := findOffAirCause(previous, record); cause != "" {
 		s.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, getLater(entry.CaptureTime, getEndTime(&previous.Entry)), cause})
+	}
+	for _, trackEntry := range entry.Tracks {
+		if starts := &s.phaseStarts[trackEntry.Track]; trackEntry.IsDerived != (len(*starts)%2 == 1) {
+			*starts = append(*starts, entry.Index)
+		}
 	}
 	for _, config := range entry.Configs {
 		if _, isKnown := s.configsByVersion[config.Version()]; !isKnown {
