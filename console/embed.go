@@ -16,7 +16,7 @@ func Handler() http.Handler {
 	assets, _ := fs.Sub(embedded, "dist") // Fails only for an invalid path.
 	files := http.StripPrefix("/console/", http.FileServerFS(assets))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; media-src blob:; frame-src http: https:; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data: http: https:; media-src blob:; frame-src http: https:; frame-ancestors 'none'")
 		files.ServeHTTP(w, r)
 	})
 }

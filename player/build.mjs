@@ -8,7 +8,7 @@ import { build } from "esbuild";
 const bundles = {
   "dist/player.js": "src/player.ts",
   "dist/hls-controller.js": "src/hls-controller.ts",
-  "dist/watch.js": "watch/watch.ts",
+  "dist/watch.js": "watch/main.ts",
   "dist/watch.css": "watch/watch.css",
 };
 

@@ -192,3 +192,8 @@ export function usePolling<Result>(path: string | null, intervalMilliseconds: nu
   }, [path, intervalMilliseconds]);
   return state;
 }
+
+/** Returns the base URL at which this page reaches edge. */
+export function getEdgeUrl(edge: ClusterNode): string | undefined {
+  return edge.public_url ?? (location.protocol === "https:" ? edge.https_url : edge.http_url);
+}

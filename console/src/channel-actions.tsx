@@ -3,6 +3,7 @@ import { useState } from "preact/hooks";
 import { type Channel, type ClusterNode, callApi } from "./api";
 import { ActionButton, DialogButton } from "./dialog";
 import { RecordingDialog } from "./recording";
+import { ShowsDialog } from "./shows";
 
 /** The responses in which this page has set a stream key, by channel. The cluster stores only a key's hash. */
 const keyResponses = new Map<string, Channel>();
@@ -102,6 +103,11 @@ export function ChannelActions(props: ActionsProps): JSX.Element {
           name="recording"
           label="Recording"
           renderDialog={(close) => <RecordingDialog {...props} onClose={close} />}
+        />
+        <DialogButton
+          name="shows"
+          label="Shows"
+          renderDialog={(close) => <ShowsDialog channel={props.channel} onClose={close} />}
         />
         <ActionButton
           name="release"

@@ -1,11 +1,12 @@
 import type { JSX } from "preact";
 import { useEffect } from "preact/hooks";
-import { type Channel, type ChannelPage, callApi, usePolling } from "./api";
+import { type Channel, type ChannelPage, type ClusterNode, callApi, usePolling } from "./api";
 import { rememberStreamKey } from "./channel-actions";
 import { countLateAtSite, countViewers, Delay, Panel, RungBar, Selector, SkipLink, StateBadge } from "./common";
 import { Dialog, DialogButton } from "./dialog";
 import { formatCount, formatMilliseconds } from "./labels";
 import type { Selection } from "./selection";
+import { Thumbnail } from "./thumbnail";
 import { ViewerCount } from "./viewer-count";
 
 const pageSize = 50;
@@ -33,12 +34,21 @@ function CreateButton({ regions, selection }: { regions: string[]; selection: Se
   return <DialogButton name="create" label="New channel" renderDialog={renderDialog} />;
 }
 
-function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][number]; selection: Selection }): JSX.Element {
+function ChannelRow({
+  channel,
+  nodes,
+  selection,
+}: {
+  channel: ChannelPage["channels"][number];
+  nodes: ClusterNode[];
+  selection: Selection;
+}): JSX.Element {
   const isSelected = channel.id === selection.get("channel");
   const [lateCount, causes] = [countLateAtSite(channel), channel.late_by_cause];
   return (
     <tr data-channel={channel.id} class={isSelected ? "selected" : ""}>
       <th class="name">
+        {(channel.state === "live" || channel.state === "degraded") && <Thumbnail channel={channel} nodes={nodes} />}
         <button
           type="button"
           class="plain"
@@ -76,7 +86,15 @@ function ChannelRow({ channel, selection }: { channel: ChannelPage["channels"][n
   );
 }
 
-export function ChannelList({ regions, selection }: { regions: string[]; selection: Selection }): JSX.Element {
+export function ChannelList({
+  regions,
+  nodes,
+  selection,
+}: {
+  regions: string[];
+  nodes: ClusterNode[];
+  selection: Selection;
+}): JSX.Element {
   const page = Math.max(Number.parseInt(selection.get("page"), 10) || 0, 0);
   const [search, live, sort] = [selection.get("search"), selection.get("live"), selection.get("sort") || "worst"];
   const filter: Record<string, string> = live === "unknown" ? { known: "false" } : { live, known: live && "true" };
@@ -142,7 +160,7 @@ export function ChannelList({ regions, selection }: { regions: string[]; selecti
           </thead>
           <tbody>
             {value?.channels.map((channel) => (
-              <ChannelRow key={channel.id} channel={channel} selection={selection} />
+              <ChannelRow key={channel.id} channel={channel} nodes={nodes} selection={selection} />
             ))}
           </tbody>
         </table>

@@ -6,6 +6,7 @@ import {
   type ClusterNode,
   callApi,
   type Feed,
+  getEdgeUrl,
   type Overview,
   type Placement,
   type Polled,
@@ -48,7 +49,7 @@ function Player({ channel, edge, nodes }: { channel: Channel; edge: ClusterNode;
     );
   }, [channel.id, channel.private, channel.stream_key_id]);
   if (query.error) return <p class="warning">No player: {query.error.message}</p>;
-  const origin = edge.public_url ?? (location.protocol === "https:" ? edge.https_url : edge.http_url);
+  const origin = getEdgeUrl(edge);
   const source = query.value === undefined ? undefined : `${origin}/watch/${channel.id}?embed=1${query.value}`;
   const otherSite = findOtherSite(servingHost, edge, nodes);
   return (

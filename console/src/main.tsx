@@ -61,7 +61,7 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
       </header>
       <main>
         <div>
-          <ChannelList regions={overview.regions.map(({ name }) => name)} selection={selection} />
+          <ChannelList nodes={nodes} regions={overview.regions.map(({ name }) => name)} selection={selection} />
           <Regions overview={overview} testbed={testbed} error={error} />
           <Problems overview={overview} nodes={nodes} error={nodeError} />
           <Timeline selection={selection} />

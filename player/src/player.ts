@@ -4,6 +4,7 @@ import { EventQueue, MAX_EVENT_AGE } from "./event-queue.js";
 import { EventRecovery } from "./event-recovery.js";
 import { addJitter } from "./failover.js";
 import { isSupported, Playout } from "./playout.js";
+import { Poster } from "./poster.js";
 import { type Preload, PreloadSet, type Viewing } from "./preload.js";
 import { formatChannelUrl, type TimedEvent, TRACK_NAMES, TRACK_VIDEO_0 } from "./protocol.js";
 import { Reporter } from "./reporter.js";
@@ -81,6 +82,7 @@ export interface PlayerEvents {
 export class Player {
   readonly #element: HTMLMediaElement;
   readonly #options: PlayerOptions;
+  readonly #poster: Poster;
   readonly #clock = new ClusterClock();
   readonly #emitter = new EventTarget();
   readonly #sessionId = Math.random().toString(36).slice(2);
@@ -116,6 +118,7 @@ export class Player {
     if (!((options.maxBitrate ?? 0) >= 0)) throw new RangeError(`maxBitrate ${options.maxBitrate} must not be negative`);
     this.#element = element;
     this.#options = options;
+    this.#poster = new Poster(element);
     this.#edgeUrls = options.edgeUrls.map((url) => url.replace(/\/$/, ""));
   }
 
@@ -145,6 +148,7 @@ export class Player {
       this.#resumeIndex = Infinity;
     }
     this.#state = "joining";
+    this.#poster.update(0);
     this.#controller = preload?.controller ?? new AbortController();
     const { signal } = this.#controller;
     const timer = setInterval(() => this.#update(), TICK_INTERVAL);
@@ -204,10 +208,13 @@ export class Player {
   /** Joins again after each show, new timeline and decode error. */
   async #playChannel(source: ChannelSource, isReconnect: boolean, preload?: Preload): Promise<never> {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
+    /** The time to a first frame leaves out the wait for a show. */
+    let offlineTime = 0;
     const onWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
       if (source.signal.aborted) return;
       [this.#state, this.#joinEdgeUrl] = [reason, edgeUrl];
       if (reason !== "offline") return;
+      offlineTime = performance.now();
       this.#events.observeEnd(performance.now());
       if (serverTime) this.#events.observeOffline(serverTime);
     };
@@ -226,7 +233,7 @@ export class Player {
         this.#siteReturn = new SiteReturn(session.edge);
       viewing ??= this.#createViewing(source, session, this.#events, this.#resumeIndex);
       viewing.playout.attach(joinTime);
-      this.#reporter = new Reporter(source, session);
+      this.#reporter = new Reporter(source, session, Math.max(joinTime, offlineTime));
       [this.#viewer, this.#playout, this.#state] = [viewing.viewer, viewing.playout, "joining"];
       this.#update();
       const reason = await viewing.ended;
@@ -314,6 +321,11 @@ export class Player {
     const now = performance.now();
     this.#viewer?.update(now);
     const [status, source] = [this.status, this.#source];
+    const isJoining = source && status.state === "joining";
+    this.#poster.update(
+      now,
+      isJoining ? formatChannelUrl(status.edgeUrl ?? this.#edgeUrls[0] ?? "", source.channel, source.token) : undefined,
+    );
     const edgeUrl = status.state === "offline" ? this.#joinEdgeUrl : this.#viewer?.entryEdgeUrl;
     if (now >= (this.#viewer?.router.resetEndTime ?? 0)) {
       if (source && edgeUrl) this.#recovery.update(this.#events, (query) => fetchEventPage(source, edgeUrl, query));

@@ -7,6 +7,7 @@ import { EventRecovery } from "../src/event-recovery.js";
 import { addJitter } from "../src/failover.js";
 import { controlHls, HLS_CONFIG } from "../src/hls-controller.js";
 import { HEADER_HOLD, parsePlaylist } from "../src/hls-reader.js";
+import { Poster } from "../src/poster.js";
 import { formatChannelUrl, type Session } from "../src/protocol.js";
 import {
   type ChannelSource,
@@ -48,9 +49,13 @@ export const startNativePlayer: StartPlayer = (video, playlistUrl) => {
   };
 };
 
+export async function loadHls(): Promise<typeof HlsClass> {
+  return (await import(HLS_MODULE_URL)).default;
+}
+
 /** Loads hls.js. With isControlled it runs with the controller, and otherwise with its default settings. */
 export async function loadHlsPlayer(isControlled: boolean): Promise<StartPlayer> {
-  const { default: Hls }: { default: typeof HlsClass } = await import(HLS_MODULE_URL);
+  const Hls = await loadHls();
   return (video, playlistUrl, onPlaylist) => {
     const hls = new Hls(isControlled ? HLS_CONFIG : {});
     let hasFailed = false;
@@ -186,6 +191,9 @@ async function playChannel(
     const playlistUrl = `${formatChannelUrl(edge.url, source.channel, source.token)}index.m3u8`;
     const player = startPlayer(display.video, playlistUrl, handlePlaylist);
     const viewing = new AbortController();
+    const poster = new Poster(display.video);
+    poster.show(formatChannelUrl(edge.url, source.channel, source.token));
+    viewing.signal.addEventListener("abort", () => poster.update(0));
     // The next channel takes the element at once.
     signal.addEventListener("abort", () => viewing.abort(), { signal: viewing.signal });
     viewing.signal.addEventListener("abort", () => {

@@ -3,8 +3,8 @@ import type { TimedEvent } from "../src/player.js";
 import { formatChannelUrl } from "../src/protocol.js";
 import { connectControls, getElement, setText } from "./controls.js";
 import { createEngine, resumesAtLivePoint, type Status } from "./engines.js";
+import { createEventItem, formatTime, MAX_LISTED_EVENTS } from "./event-list.js";
 
-const MAX_LISTED_EVENTS = 100;
 const CONNECTION_CHECK_INTERVAL = 2000;
 
 type Notice = Status["state"] | "video" | "paused" | "ended" | "no-video" | "disconnected";
@@ -26,10 +26,6 @@ const NOTICES: Record<Notice, [string, string, string]> = {
 };
 
 const HOST_SILENT_DETAIL = "The host's stream has stopped. Playback resumes when it returns.";
-
-function formatTime(programTime: number): string {
-  return new Date(programTime).toISOString().slice(11, 21);
-}
 
 const video = getElement<HTMLVideoElement>("video");
 const parameters = new URLSearchParams(location.search);
@@ -104,18 +100,11 @@ function showStatus(status: Status): void {
     parent.postMessage({ type: "livedge-edge", host: status.edgeUrl && new URL(status.edgeUrl).host }, "*");
 }
 
-function showEvent({ id, type, data, programTime }: TimedEvent): void {
+function showEvent(event: TimedEvent): void {
   // The player starts a little before the live point, so it repeats the events from just before a short pause.
-  const [list, key] = [getElement("events"), `${programTime} ${id}`];
+  const [list, key] = [getElement("events"), `${event.programTime} ${event.id}`];
   if (Array.from(list.querySelectorAll("li")).some((item) => item.dataset.key === key)) return;
-  const createElement = (tag: string, textContent: string) => Object.assign(document.createElement(tag), { textContent });
-  const formatValue = (value: unknown) => (typeof value === "string" ? value : JSON.stringify(value));
-  const fields =
-    typeof data === "object" ? Object.entries(data ?? {}).map(([key, value]) => `${key}: ${formatValue(value)}`) : [data];
-  const item = document.createElement("li");
-  item.append(createElement("time", formatTime(programTime)), createElement("strong", type), fields.join(", "));
-  item.dataset.key = key;
-  list.prepend(item);
+  list.prepend(createEventItem(event));
   list.children[MAX_LISTED_EVENTS]?.remove();
 }
 

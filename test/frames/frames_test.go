@@ -74,6 +74,7 @@ func checkSchedule(t *testing.T, random *rand.Rand, options streamingOptions) {
 		// Audio that overlaps the audio before a step of the timestamps is surplus.
 		require.True(t, frame.isSaved || frame.mayBeLost || frame.Track == media.TrackAudio && frame.isDiscarded && frame.isSettling, "%s is not acknowledged as saved", frame)
 	}
+	h.checkArchive(t)
 	from := c.startTime.Add(drawDuration(random, 0, duration))
 	for track, frames := range h.frames {
 		if slices.ContainsFunc(frames, func(frame *writtenFrame) bool { return frame.isSaved }) {

@@ -7,6 +7,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -127,7 +128,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	isOpen := show != nil && show.Timeline != nil
 	continues := isOpen && show.Timeline.isContinuedBy(record, rules)
 	// Late frames of an earlier show start none.
-	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return c.findOwner(&run) == nil }); first >= 0 && !continues {
+	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return !c.isLate(&run) }); first >= 0 && !continues {
 		if show != nil {
 			show.MarkEnded()
 		}
@@ -141,15 +142,13 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 		timeline.Skips = append(timeline.Skips, Span{show.Next, entry.Index})
 	}
 	for index := range runs {
-		run := &runs[index]
-		owner := cmp.Or(c.findOwner(run), show)
-		owner.Timeline.addRun(run, owner == show)
-		owner.updateTimes()
+		c.addRun(&runs[index])
 	}
 	timeline.addEntry(entry, continues)
 	if show.Next, show.LastIndexTime = c.NextIndex, entry.CaptureTime.Add(entry.Duration).UTC(); continues {
 		timeline.Session, timeline.Generation = record.FindSession(), media.GenerationOf(entry.Index)
 		timeline.LastEntryTime, timeline.HasEndEntry, show.HasEnded = entry.CaptureTime.UTC(), entry.EndOfShow, entry.EndOfShow
+		timeline.IsHeld = entry.Hold
 	}
 	show.updateTimes()
 	return err
@@ -177,21 +176,52 @@ func newShow(entry *media.IndexEntry, first *recording.Run) *Show {
 	}
 }
 
-// findOwner returns the open show that has the session of run, or nil. If the session spans
-// several, late frames go to the nearest.
-func (c *Catalog) findOwner(run *recording.Run) (owner *Show) {
-	start := run.GetStartTime()
-	getDistance := func(show *Show) time.Duration { return max(show.Start.Sub(start), start.Sub(show.End), 0) }
+// listShowsOf returns the open shows that have frames of session, newest first.
+func (c *Catalog) listShowsOf(session uint64) (shows []*Show) {
 	for _, show := range slices.Backward(c.Shows) {
-		if show.Timeline == nil || !run.IsBacklog {
+		if show.Timeline == nil {
 			break
-		}
-		hasSession := slices.ContainsFunc(show.Timeline.Periods, func(period Period) bool { return period.Session == run.Session })
-		if hasSession && getDistance(show) <= media.BacklogReach && (owner == nil || getDistance(show) < getDistance(owner)) {
-			owner = show
+		} else if _, found := show.Timeline.Periods.findEnd(session); found {
+			shows = append(shows, show)
 		}
 	}
-	return owner
+	return shows
+}
+
+// isLate reports whether run is late frames of an open show.
+func (c *Catalog) isLate(run *recording.Run) bool {
+	if !run.IsBacklog {
+		return false
+	}
+	shows := c.listShowsOf(run.Session)
+	return len(shows) > 0 && run.GetStartTime().Sub(shows[0].End) <= media.BacklogReach
+}
+
+// addRun gives each frame of run to one show. A session that spans two shows is divided at one decode time.
+func (c *Catalog) addRun(run *recording.Run) {
+	latest, shows := c.GetLatest(), c.listShowsOf(run.Session)
+	if !slices.Contains(shows, latest) && !c.isLate(run) {
+		if len(shows) > 0 {
+			previous := shows[0].Timeline
+			boundary, _ := previous.Periods.findEnd(run.Session)
+			if previous.IsHeld || !previous.HasEndEntry {
+				// The host was cut off, and what it captured meanwhile continues that show.
+				boundary = max(boundary, run.FirstDecodeTime-settleDuration)
+			}
+			previous.Limits.set(run.Session, previous.Limits.Get(run.Session).First, boundary)
+			latest.Timeline.Limits.set(run.Session, boundary, math.MaxInt64)
+		}
+		latest.Timeline.requirePeriod(run)
+		shows = append(shows, latest)
+	}
+	for _, show := range shows {
+		clipped, limit := *run, show.Timeline.Limits.Get(run.Session)
+		clipped.FirstDecodeTime, clipped.LastDecodeTime = max(run.FirstDecodeTime, limit.First), min(run.LastDecodeTime, limit.End-1)
+		if clipped.FirstDecodeTime <= clipped.LastDecodeTime {
+			show.Timeline.addRun(&clipped, show == latest)
+			show.updateTimes()
+		}
+	}
 }
 
 func (s *Show) updateTimes() {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -32,6 +33,7 @@ const (
 // follow capture time, so a late frame changes the content of a segment, but no boundary.
 type Timeline struct {
 	Periods Periods `json:"periods"`
+	Limits  Limits  `json:"limits,omitempty"`
 	// Segments is never empty. The first has FirstNumber, and the last one is open.
 	Segments    []Segment `json:"segments"`
 	FirstNumber int       `json:"first_number"`
@@ -49,11 +51,12 @@ type Timeline struct {
 	Formats      map[media.Track]Format `json:"formats"`
 	AudioConfigs map[uint32][]byte      `json:"audio_configs"`
 
-	// Session, Generation, LastEntryTime and HasEndEntry are from the last entry of the show itself.
+	// Session, Generation, LastEntryTime, HasEndEntry and IsHeld are from the last entry of the show itself.
 	Session       uint64    `json:"session"`
 	Generation    uint32    `json:"generation"`
 	LastEntryTime time.Time `json:"last_entry_time"`
 	HasEndEntry   bool      `json:"has_end_entry,omitempty"`
+	IsHeld        bool      `json:"is_held,omitempty"`
 	// LastWriteTime is when the last entry with frames of the show was written.
 	LastWriteTime time.Time `json:"last_write_time"`
 }
@@ -81,6 +84,32 @@ type Period struct {
 	Start time.Duration `json:"start"`
 	// CaptureOffset is that of the latest frames.
 	CaptureOffset time.Duration `json:"capture_offset"`
+	// EndDecodeTime is just after that of its last frame.
+	EndDecodeTime time.Duration `json:"end_decode_time"`
+}
+
+// Limits has the show's share of each session that spans several shows.
+type Limits map[uint64]Limit
+
+// Limit is the decode times from First to before End.
+type Limit struct {
+	First time.Duration `json:"first"`
+	End   time.Duration `json:"end"`
+}
+
+// Get returns the decode times of session that belong to the show.
+func (l Limits) Get(session uint64) Limit {
+	if limit, found := l[session]; found {
+		return limit
+	}
+	return Limit{math.MinInt64, math.MaxInt64}
+}
+
+func (l *Limits) set(session uint64, first, end time.Duration) {
+	if *l == nil {
+		*l = Limits{}
+	}
+	(*l)[session] = Limit{first, end}
 }
 
 // Segment is the frames from Start until the Start of the next one.
@@ -128,7 +157,7 @@ func (s *Segment) addSource(index uint64) {
 func newTimeline(index uint64, start time.Time) *Timeline {
 	return &Timeline{
 		Segments: []Segment{{Start: firstPosition, Time: start.UTC(), FirstIndex: index, Revision: 1}}, FirstNumber: firstNumber,
-		End: firstPosition, EndTime: start.UTC(), Formats: map[media.Track]Format{}, AudioConfigs: map[uint32][]byte{},
+		End: firstPosition + time.Microsecond, EndTime: start.UTC(), Formats: map[media.Track]Format{}, AudioConfigs: map[uint32][]byte{},
 	}
 }
 
@@ -176,6 +205,16 @@ func (p Periods) Find(run *recording.Run) int {
 	})
 }
 
+// findEnd returns the EndDecodeTime of the last period of session.
+func (p Periods) findEnd(session uint64) (end time.Duration, found bool) {
+	for _, period := range slices.Backward(p) {
+		if period.Session == session {
+			return period.EndDecodeTime, true
+		}
+	}
+	return 0, false
+}
+
 // GetPosition returns the position of decodeTime in the period at index.
 func (p Periods) GetPosition(index int, decodeTime time.Duration) time.Duration {
 	position := decodeTime + p[index].Shift
@@ -204,6 +243,7 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 	}
 	position := t.End + min(max(run.GetStartTime().Sub(t.EndTime), 0), media.BacklogReach)
 	period := Period{Session: run.Session, LastDiscontinuity: run.Discontinuity, Shift: position - run.FirstDecodeTime, Start: t.End, CaptureOffset: run.CaptureOffset}
+	period.EndDecodeTime = run.FirstDecodeTime
 	if last < 0 {
 		period.Start = 0
 	} else if !hasSession {
@@ -219,7 +259,8 @@ func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 	entry, index := &run.Record.Entry, t.requirePeriod(run)
 	limit := t.End + closeDelay
 	first, last := min(t.Periods.GetPosition(index, run.FirstDecodeTime), limit), min(t.Periods.GetPosition(index, run.LastDecodeTime), limit)
-	if !run.IsBacklog {
+	t.Periods[index].EndDecodeTime = max(t.Periods[index].EndDecodeTime, run.LastDecodeTime+1)
+	if !run.IsBacklog && isLatest {
 		t.Periods[index].CaptureOffset = run.CaptureOffset
 		t.cutBefore(run, first)
 	}
@@ -373,6 +414,7 @@ type SegmentPlan struct {
 	// Entries has those of Segment.FirstIndex.
 	Entries      []Span
 	Periods      Periods
+	Limits       Limits
 	AudioConfigs map[uint32][]byte
 }
 
@@ -381,7 +423,7 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 	timeline := s.Timeline
 	plan := &SegmentPlan{
 		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber), Origin: timeline.Segments[0].Start,
-		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), AudioConfigs: maps.Clone(timeline.AudioConfigs),
+		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
 	}
 	plan.Sources = slices.Clone(plan.Sources)
 	return plan

@@ -181,11 +181,12 @@ type Description struct {
 	Gaps []recording.Gap `json:"gaps"`
 }
 
-// EventFile names a JSON array of recording.Event. None of them is before Offset, in seconds of the replay, by more than a segment.
+// EventFile names a JSON array of recording.Event. Time is the capture time of its segment, and Offset the position in seconds.
 type EventFile struct {
-	Name   string  `json:"name"`
-	Offset float64 `json:"offset"`
-	Count  int     `json:"count"`
+	Name   string    `json:"name"`
+	Time   time.Time `json:"time"`
+	Offset float64   `json:"offset"`
+	Count  int       `json:"count"`
 }
 
 // ListGaps returns the gaps of the archived segments, and joins those that a boundary divides.
@@ -212,7 +213,7 @@ func (l Listing) BuildDescription() ([]byte, error) {
 	segments := l.getSegments()
 	for index, segment := range segments {
 		if segment.EventCount > 0 {
-			description.EventFiles = append(description.EventFiles, EventFile{FormatEventsName(l.Show.Timeline.FirstNumber + index), (segment.Start - segments[0].Start).Seconds(), segment.EventCount})
+			description.EventFiles = append(description.EventFiles, EventFile{FormatEventsName(l.Show.Timeline.FirstNumber + index), segment.Time, (segment.Start - segments[0].Start).Seconds(), segment.EventCount})
 		}
 	}
 	return json.Marshal(description)

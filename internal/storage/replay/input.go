@@ -77,7 +77,9 @@ func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.Seg
 		runs, _ := catalog.ListRuns(record) // The catalog has also taken such a record for one without frames.
 		for _, run := range runs {
 			period := plan.Periods.Find(&run)
-			overlaps := period >= 0 && plan.Periods.GetPosition(period, run.LastDecodeTime) >= plan.Start && plan.Periods.GetPosition(period, run.FirstDecodeTime) < plan.End
+			limit := plan.Limits.Get(run.Session)
+			overlaps := period >= 0 && run.LastDecodeTime >= limit.First && run.FirstDecodeTime < limit.End &&
+				plan.Periods.GetPosition(period, run.LastDecodeTime) >= plan.Start && plan.Periods.GetPosition(period, run.FirstDecodeTime) < plan.End
 			if overlaps {
 				input.runs = append(input.runs, run)
 			}

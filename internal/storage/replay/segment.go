@@ -139,7 +139,8 @@ func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 			l.emptyRanges = append(l.emptyRanges, empty)
 		}
 		for _, frame := range frames {
-			if position := l.plan.Periods.GetPosition(period, frame.DecodeTime); l.plan.Start <= position && position < l.plan.End {
+			position, limit := l.plan.Periods.GetPosition(period, frame.DecodeTime), l.plan.Limits.Get(run.Session)
+			if l.plan.Start <= position && position < l.plan.End && limit.First <= frame.DecodeTime && frame.DecodeTime < limit.End {
 				merged = append(merged, sample{SourceFrame: frame, period: period, position: position, config: content.Config.Data})
 			}
 		}
