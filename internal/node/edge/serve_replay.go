@@ -33,7 +33,7 @@ const (
 	replayEgressShare = 0.25
 	// maxEgressWait is how long a response waits for that share.
 	maxEgressWait = 4 * time.Second
-	// accessLease is how long a replica's word on access lasts without a current directory. A withdrawal of access waits for longer.
+	// accessLease is how long the replicas' confirmation of a record replaces a current directory. A withdrawal of access waits for longer.
 	accessLease = 4 * time.Second
 	// maxReplayCacheAge is how long a cache outside the node serves a file after its channel has become private.
 	maxReplayCacheAge = 5 * time.Second
@@ -151,8 +151,21 @@ func (r *replayServer) prepareResponse(request replayRequest) func(*httpserver.O
 	}
 }
 
+// confirmRecord gives the directory every withdrawal of access from before the last accessLease.
+func (r *replayServer) confirmRecord(id string) error {
+	_, err := r.cache.Get(id, func() (bytecache.Entry[*shows.File], error) {
+		ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
+		defer cancel()
+		return bytecache.Entry[*shows.File]{Lifetime: accessLease}, directory.ConfirmRecord(ctx, r.service.env, id)
+	})
+	return err
+}
+
 func (r *replayServer) authorize(request replayRequest) (*cluster.Channel, *failure) {
 	s := r.service
+	if _, found := s.env.Directory.FindChannel(request.channel); found && !s.hasCurrentDirectory() && r.confirmRecord(request.channel) != nil {
+		return nil, failureStaleDirectory
+	}
 	record, found := s.env.Directory.FindChannel(request.channel)
 	switch {
 	case s.env.Transport.CheckClock() != nil:
@@ -204,9 +217,6 @@ func (r *replayServer) fetchAuthorized(request replayRequest) (*cluster.Channel,
 
 func (r *replayServer) fetchFile(record *cluster.Channel, request replayRequest) (*shows.File, error) {
 	key := fmt.Sprint(record.ID, " ", record.GetFirstGeneration(), " ", request.showID, " ", request.name)
-	if !r.service.hasCurrentDirectory() {
-		key += fmt.Sprint(" ", time.Now().Truncate(accessLease).Unix())
-	}
 	return r.cache.Get(key, func() (bytecache.Entry[*shows.File], error) {
 		if request.kind == replay.KindSegment {
 			r.fetches <- struct{}{}

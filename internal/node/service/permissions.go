@@ -47,6 +47,7 @@ var Permissions = transport.Permissions{
 		"ingest.ArchiveEvents":       regionalRoles,
 		"ingest.ListArchivedEvents":  regionalRoles,
 		"shows.exchange.v1":          regionalRoles,
+		"shows.list_copies.v1":       regionalRoles,
 		"shows.list.v1":              apiRoles,
 		"shows.add_audience.v1":      mediaRoles,
 		"shows.read_file.v1":         edgeRoles,

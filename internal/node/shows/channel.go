@@ -19,9 +19,7 @@ const (
 	stepTimeout = 20 * time.Second
 	// retryInterval follows a step or an upload that has failed.
 	retryInterval = 5 * time.Second
-	// idleExchangeDelay keeps the first exchange of an idle channel away from a node's start and from the channel's creation.
-	idleExchangeDelay = 15 * time.Second
-	// maintenanceInterval is the longest time between two steps of a cataloger that has an open show.
+	// maintenanceInterval is how long a channel without work stays dormant.
 	maintenanceInterval = time.Minute
 	// endGracePeriod is how long after the reconnect window a show without an origin may still get its last entry.
 	endGracePeriod = 5 * time.Second
@@ -29,13 +27,14 @@ const (
 
 // channel is one replica's copy of a channel's catalog.
 type channel struct {
-	service   *Service
-	key       channelKey
-	phase     int
-	createdAt time.Time
+	service *Service
+	key     channelKey
+	phase   int
 	// hold is nil if the archive has everything.
 	hold                    atomic.Pointer[expiryHold]
 	isStepping, isUploading atomic.Bool
+	// dormantUntil is in Unix nanoseconds, and wokenAt the last time that something may have caused work.
+	dormantUntil, wokenAt atomic.Int64
 	// updates has one holder, who reads the log or exchanges copies.
 	updates semaphore
 	// saves orders the writes of the file.
@@ -54,6 +53,9 @@ type channel struct {
 	// exchangedAt is when a majority last compared their copies. It is zero after a change of the cataloger.
 	exchangedAt time.Time
 	cataloger   string
+	// needsExchange is true if another replica may have a later copy. replicas is that of the last step.
+	needsExchange bool
+	replicas      []string
 	// isPeerBehind is true if another replica may lack the last checkpoint.
 	isPeerBehind bool
 	// hasChanged is true if catalog differs from the last checkpoint, and isUrgent if that must not wait.
@@ -73,12 +75,19 @@ type expiryHold struct{ from, since time.Time }
 
 func newChannel(s *Service, key channelKey, phase int) *channel {
 	c := &channel{
-		service: s, key: key, phase: phase, createdAt: time.Now(), listedAt: time.Now(), updates: make(semaphore, 1), saves: make(semaphore, 1),
+		service: s, key: key, phase: phase, listedAt: time.Now(), updates: make(semaphore, 1), saves: make(semaphore, 1),
 		catalog: catalog.New(key.FirstGeneration), viewerCounts: map[int64]int{}, audience: AudienceRelay{env: s.env},
 	}
 	c.catalog.IsPartial, c.saved = true, savedState{position: c.catalog.Position, savedAt: time.Now()}
-	c.hold.Store(&expiryHold{since: c.createdAt})
+	if !s.hasListedChannels.Load() {
+		c.hold.Store(&expiryHold{since: time.Now()})
+	}
 	return c
+}
+
+func (c *channel) wake() {
+	c.wokenAt.Store(time.Now().UnixNano())
+	c.dormantUntil.Store(0)
 }
 
 // getRecord returns the channel's record. That of a deleted channel has only its last replicas.
@@ -111,12 +120,17 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 		s.removeChannel(c)
 	}
 	if !isListed || record.Deleted && s.archive == nil {
+		c.becomeDormant()
 		return
 	}
+	if c.replicas != nil && !slices.Equal(c.replicas, record.Replicas) {
+		c.needsExchange = true
+	}
+	c.replicas = record.Replicas
 	isActive, isUnfinished := hasEntriesFrom(c.catalog.NextIndex), c.isUnfinished()
-	needsExchange := c.exchangedAt.IsZero() && time.Since(c.createdAt) > idleExchangeDelay
 	needsMaintenance := c.saved.openShowCount > 0 && time.Since(c.steppedAt) > maintenanceInterval
-	if !isActive && !isUnfinished && !needsExchange && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
+	if !isActive && !isUnfinished && !c.needsExchange && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
+		c.becomeDormant()
 		return
 	}
 	// Asking for a peer's state speeds up its heartbeats, so an idle channel does not.
@@ -127,7 +141,10 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	if !isCataloger {
 		s.audience.addBatch(c.audience.takeBatch())
 	}
-	if !isCataloger && !needsExchange || time.Now().Before(c.retryAt) || c.isStepping.Swap(true) {
+	if !isCataloger && !isActive && !isUnfinished && !c.needsExchange {
+		c.becomeDormant()
+	}
+	if !isCataloger && !c.needsExchange || time.Now().Before(c.retryAt) || c.isStepping.Swap(true) {
 		return
 	}
 	if time.Since(c.steppedAt) > 4*stepInterval && (isActive || isUnfinished) {
@@ -147,6 +164,21 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 			})
 		}
 	})
+}
+
+// becomeDormant stops the steps of a channel that has no work, and forgets one that has had no entry.
+func (c *channel) becomeDormant() {
+	idleTime := time.Since(time.Unix(0, c.wokenAt.Load()))
+	if idleTime < 2*stepInterval || c.hold.Load() != nil {
+		return
+	}
+	if c.dormantUntil.Store(time.Now().Add(maintenanceInterval).UnixNano()); !c.hasCopy && len(c.catalog.Shows) == 0 && idleTime > maintenanceInterval {
+		c.service.removeChannel(c)
+	}
+	// A wake may have come since the first reading.
+	if time.Since(time.Unix(0, c.wokenAt.Load())) < stepInterval {
+		c.dormantUntil.Store(0)
+	}
 }
 
 // update calls change with the mutex held.
@@ -204,7 +236,7 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		var needsExchange, isOverdue bool
 		c.update(func() {
 			isStandby := c.cataloger != s.env.Self.Name
-			needsExchange = c.exchangedAt.IsZero() || (isStandby || c.catalog.IsPartial && confirms) && time.Since(c.exchangedAt) > stepInterval
+			needsExchange = c.needsExchange || c.exchangedAt.IsZero() || (isStandby || c.catalog.IsPartial && confirms) && time.Since(c.exchangedAt) > stepInterval
 		})
 		if needsExchange {
 			if err := c.exchangeCopies(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -68,6 +69,9 @@ func (s *Service) loadCatalogs() error {
 	entries, err := os.ReadDir(s.getDirectory())
 	for _, entry := range entries {
 		path := filepath.Join(s.getDirectory(), entry.Name())
+		if !strings.HasSuffix(path, fileSuffix) {
+			continue
+		}
 		file, err := statefile.Read[catalogFile](path)
 		var loaded *catalog.Catalog
 		if err == nil {
@@ -111,12 +115,14 @@ type exchangeMessage struct {
 	// Audience is that of the show called ShowID.
 	ShowID   string           `json:"show_id,omitempty"`
 	Audience catalog.Audience `json:"audience,omitzero"`
+	// IsSynced is Service.isSynced.
+	IsSynced bool `json:"synced,omitempty"`
 	// NeedsCopy asks for any Catalog, because the sender's may lack earlier shows.
 	NeedsCopy bool `json:"needs_copy,omitempty"`
 }
 
 func (c *channel) describeCopy() exchangeMessage {
-	message := exchangeMessage{channelKey: c.key, Position: c.catalog.Position, HasCopy: c.hasCopy, NeedsCopy: c.catalog.IsPartial}
+	message := exchangeMessage{channelKey: c.key, Position: c.catalog.Position, HasCopy: c.hasCopy, IsSynced: c.service.isSynced.Load(), NeedsCopy: c.catalog.IsPartial}
 	for _, show := range slices.Backward(c.catalog.Shows) {
 		if show.Audience.SumViewerSeconds() > 0 || show.Timeline == nil {
 			message.ShowID, message.Audience = show.ID, show.Audience.Clone()
@@ -225,8 +231,8 @@ func (c *channel) callPeers(ctx context.Context, peers []string, request exchang
 	return responses
 }
 
-// exchangeCopies takes the latest copy of a majority of the replicas.
-func (c *channel) exchangeCopies(ctx context.Context) error {
+// exchangeCopies gives this node and a majority of the replicas the latest of their copies.
+func (c *channel) exchangeCopies(ctx context.Context) (err error) {
 	s, record := c.service, c.getRecord()
 	var request exchangeMessage
 	c.update(func() { request = c.describeCopy() })
@@ -236,19 +242,29 @@ func (c *channel) exchangeCopies(ctx context.Context) error {
 		return errors.New("no other replica of the channel answers")
 	}
 	oldest := append(slices.Clip(record.EarlierSets), record.ReplicaSet)[0]
+	var outdatedPeers []string
 	isLogWhole := oldest.Generation == c.key.FirstGeneration && s.now().Sub(oldest.CreatedAt) < s.env.Config.Retention
+	isMajoritySynced := s.isSynced.Load() && slices.ContainsFunc(record.Replicas, func(name string) bool { return responses[name].IsSynced })
 	c.update(func() {
-		if c.exchangedAt = time.Now(); c.catalog.IsPartial && (isLogWhole || len(responses) == len(peers)) {
-			c.catalog.IsPartial, c.hasChanged = false, c.hasChanged || c.cataloger == s.env.Self.Name
+		if c.exchangedAt, c.needsExchange = time.Now(), false; c.catalog.IsPartial && (isLogWhole || isMajoritySynced || len(responses) == len(peers)) {
+			c.catalog.IsPartial, c.hasChanged = false, c.hasChanged || c.hasCopy && c.cataloger == s.env.Self.Name
 		}
 		for _, name := range record.Replicas {
-			if name != s.env.Self.Name && c.cataloger == s.env.Self.Name && c.hasCopy && (!responses[name].HasCopy || responses[name].Position.Compare(c.saved.position) < 0) {
-				c.isPeerBehind = true
-				delete(c.confirmations, name)
+			response, hasAnswered := responses[name]
+			if name != s.env.Self.Name && c.hasCopy && (!response.HasCopy || response.Position.Compare(c.saved.position) < 0) {
+				c.isPeerBehind = c.isPeerBehind || c.cataloger == s.env.Self.Name
+				if delete(c.confirmations, name); hasAnswered {
+					outdatedPeers = append(outdatedPeers, name)
+				}
 			}
 		}
+		if len(outdatedPeers) > 0 {
+			request = c.describeCopy()
+			request.Catalog, err = json.Marshal(c.catalog)
+		}
 	})
-	return nil
+	c.callPeers(ctx, outdatedPeers, request)
+	return err
 }
 
 // checkpoint saves the catalog and copies it to the other replicas, if that is due. Otherwise it sends them new figures.
@@ -258,7 +274,7 @@ func (c *channel) checkpoint(ctx context.Context) error {
 	c.update(func() {
 		interval := max(min(checkpointInterval, c.service.env.Config.Retention/3), time.Duration(c.saved.size/checkpointBytesPerSecond)*time.Second)
 		age := time.Since(c.saved.savedAt)
-		isDue = c.isUrgent || c.hasChanged && (age > interval || !c.hasCopy && c.catalog.GetLatest() == nil) || c.isPeerBehind && age > interval/4
+		isDue = c.isUrgent || c.hasChanged && age > interval || c.isPeerBehind && age > interval/4
 		if hasNewAudience, c.hasNewAudience = c.hasNewAudience, false; hasNewAudience {
 			request = c.describeCopy()
 		}

@@ -21,9 +21,10 @@ import (
 
 // Every method takes JSON, and travels as Bulk if it is large.
 const (
-	methodExchange = "shows.exchange.v1"
-	methodList     = "shows.list.v1"
-	methodAudience = "shows.add_audience.v1"
+	methodExchange   = "shows.exchange.v1"
+	methodListCopies = "shows.list_copies.v1"
+	methodList       = "shows.list.v1"
+	methodAudience   = "shows.add_audience.v1"
 	// methodReadFile and methodReadThumbnail return a File.
 	methodReadThumbnail = "shows.read_thumbnail.v1"
 	methodReadFile      = "shows.read_file.v1"
@@ -94,6 +95,7 @@ func (s *Service) serveCalls() {
 		}
 		return json.Marshal(response)
 	})
+	serve(s, methodListCopies, s.handleListCopies)
 	serve(s, methodAudience, s.handleAudience)
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)

@@ -54,6 +54,7 @@ type Log interface {
 	GetLogStatus(channel string) replica.LogStatus
 	ReadLocal(key media.PartKey) []byte
 	ReadDeleted(key media.PartKey) []byte
+	Observe(replica.Observer)
 	SetExpiryHold(getHold func() (from time.Time, isHeld bool))
 }
 
@@ -72,11 +73,15 @@ type Service struct {
 	steps, uploads, replays, builds, thumbnails, fileWrites semaphore
 	// warnings limits the log of a failing archive.
 	warnings rate.Sometimes
-	// hasListedChannels is true once channels has those of the directory.
+	// hasListedChannels is true once channels has those of the disk.
 	hasListedChannels atomic.Bool
+	// isSynced is true if the node would have a copy of any catalog that it replicates. See syncedMarkName.
+	isSynced atomic.Bool
 
-	mutex    sync.Mutex // guards channels
+	mutex    sync.Mutex // guards the fields below
 	channels map[channelKey]*channel
+	// latestChannels has those of channels by their ID.
+	latestChannels map[string]*channel
 }
 
 // channelKey tells a channel from a deleted one with its ID.
@@ -105,7 +110,8 @@ func (s semaphore) run(ctx context.Context, work func() error) error {
 // New loads the node's catalogs. Call it before log runs.
 func New(env *service.Environment, log Log) (*Service, error) {
 	s := &Service{
-		env: env, log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), cache: bytecache.New[any](cacheBytes), channels: map[channelKey]*channel{},
+		env: env, log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), cache: bytecache.New[any](cacheBytes),
+		channels: map[channelKey]*channel{}, latestChannels: map[string]*channel{},
 		steps: make(semaphore, maxSteps), uploads: make(semaphore, maxUploads), replays: make(semaphore, maxReplays),
 		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(runtime.NumCPU()/4, 1)), fileWrites: make(semaphore, maxFileWrites), warnings: rate.Sometimes{Interval: 30 * time.Second},
 	}
@@ -123,7 +129,9 @@ func New(env *service.Environment, log Log) (*Service, error) {
 	if err := s.loadCatalogs(); err != nil {
 		return nil, err
 	}
+	s.isSynced.Store(s.hasSyncedMark())
 	s.serveCalls()
+	log.Observe(entryObserver{s})
 	return s, nil
 }
 
@@ -136,6 +144,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
 	tasks.Go(func() { periodic.Run(ctx, stepInterval, func() { s.forwardAudience(ctx) }) })
+	tasks.Go(func() { s.discoverChannels(ctx) })
 	phase := 0
 	periodic.Run(ctx, stepInterval/phaseCount, func() {
 		if phase = (phase + 1) % phaseCount; phase == 0 {
@@ -144,8 +153,9 @@ func (s *Service) Run(ctx context.Context) error {
 		if !s.hasListedChannels.Load() || s.env.Transport.CheckClock() != nil {
 			return
 		}
+		now := time.Now().UnixNano()
 		for _, c := range s.listChannels() {
-			if c.phase == phase {
+			if c.phase == phase && c.dormantUntil.Load() < now {
 				c.startStep(ctx, &tasks)
 			}
 		}
@@ -163,22 +173,19 @@ func (s *Service) Drain(ctx context.Context) {
 	tasks.Wait()
 }
 
-func (s *Service) applyUpdate(update cluster.Update) {
-	for _, record := range update.Channels {
-		if !record.Deleted && slices.Contains(record.Replicas, s.env.Self.Name) {
-			s.requireChannel(newChannelKey(record))
-		}
-	}
-	s.hasListedChannels.Store(s.env.Directory.Revision() > 0)
-}
-
+// requireChannel returns the state of key, and wakes it.
 func (s *Service) requireChannel(key channelKey) *channel {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.channels[key] == nil {
-		s.channels[key] = newChannel(s, key, rand.IntN(phaseCount))
+	c := s.channels[key]
+	if c == nil {
+		c = newChannel(s, key, rand.IntN(phaseCount))
+		if s.channels[key] = c; s.latestChannels[key.ID] == nil || s.latestChannels[key.ID].key.FirstGeneration < key.FirstGeneration {
+			s.latestChannels[key.ID] = c
+		}
 	}
-	return s.channels[key]
+	c.wake()
+	return c
 }
 
 func (s *Service) listChannels() []*channel {
@@ -190,7 +197,9 @@ func (s *Service) listChannels() []*channel {
 func (s *Service) removeChannel(c *channel) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.channels, c.key)
+	if delete(s.channels, c.key); s.latestChannels[c.key.ID] == c {
+		delete(s.latestChannels, c.key.ID)
+	}
 	_ = os.Remove(c.getPath()) // A file that stays is removed after the next start.
 }
 
