@@ -217,9 +217,16 @@ paths:
       description: A node that is serving 24 recordings answers 429.
       responses:
         "200":
-          description: The file starts at the last keyframe at or before `from`. A failure during the transfer breaks the connection.
+          description: >-
+            The file starts at the last keyframe at or before `from`. It has Content-Length, ETag and Accept-Ranges,
+            unless its export takes over 20 s or exceeds the node's spool. A failure then breaks the connection.
           headers: *provisionalHeader
           content: {video/mp4: {}}
+        "206":
+          description: The bytes that a Range header selects.
+          headers: *provisionalHeader
+          content: {video/mp4: {}, multipart/byteranges: {}}
+        "416": {description: The Range header selects no byte of the file.}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{id}/recording.json:
     parameters: *recordingParameters

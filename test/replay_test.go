@@ -99,6 +99,18 @@ func TestReplayOfAnEncodersShowWithoutAnArchive(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, bidTime.Sub(show.Start).Seconds(), events[0].Offset, 0.5)
 	})
+	t.Run("the recording has a length and ranges", func(t *testing.T) {
+		link := running.APIURL + api.callObject(201, "POST /v1/channels/auction/recording-links", "")["path"].(string)
+		whole, response, err := fetchBody(t.Context(), link) //nolint:bodyclose // fetchBody closes it.
+		require.NoError(t, err)
+		require.EqualValues(t, len(whole), response.ContentLength)
+		require.EqualValues(t, len(whole), api.callObject(200, "GET /v1/channels/auction/recording.json", "")["size"])
+		for byteRange, expected := range map[string][]byte{"0-99": whole[:100], "70000-": whole[70000:], "-10": whole[len(whole)-10:]} {
+			part, response, _ := fetchBody(t.Context(), link, "Range", "bytes="+byteRange) //nolint:bodyclose // fetchBody closes it.
+			require.Equal(t, http.StatusPartialContent, response.StatusCode)
+			require.Equal(t, expected, part)
+		}
+	})
 	t.Run("many viewers cost one build", func(t *testing.T) {
 		name := listURIs(readReplayFile(t, show.ReplayURL, "v0.m3u8"))[0]
 		before := sumMetric(t, running.WithRole(cluster.RoleRegional), "livedge_replay_builds_total")

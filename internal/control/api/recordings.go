@@ -55,13 +55,18 @@ func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel
 	if err != nil {
 		return err
 	}
-	err = s.recordings.Run(s.openStore(channel), func(store recording.Store) error {
+	return s.runLimited(w, channel, func(store recording.Store) error {
 		export, err := recording.Plan(r.Context(), store, selection)
 		if err != nil {
 			return err
 		}
 		return write(export)
 	})
+}
+
+// runLimited runs work as one of the node's concurrent recordings.
+func (s *Server) runLimited(w http.ResponseWriter, channel *cluster.Channel, work func(recording.Store) error) error {
+	err := s.recordings.Run(s.openStore(channel), work)
 	if errors.Is(err, recording.ErrBusy) {
 		w.Header().Set("Retry-After", "5")
 	}
@@ -91,22 +96,6 @@ func (s *Server) getRecording(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.writeRecording(w, r, channel)
-}
-
-func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
-	ctx, isProvisional := replica.WatchProvisional(r.Context())
-	r = r.WithContext(ctx)
-	return s.exportRecording(w, r, channel, func(export *recording.Export) error {
-		markProvisional(w, isProvisional())
-		w.Header().Set("Content-Type", "video/mp4")
-		w.Header().Set("Content-Disposition", `attachment; filename="`+r.PathValue("id")+`.mp4"`)
-		if err := export.WriteFile(r.Context(), deadlineWriter{w}); err != nil {
-			s.env.Logger.Warn("recording export failed", "channel", r.PathValue("id"), "error", err)
-			// Break the connection, so that the client cannot mistake the file for a complete one.
-			panic(http.ErrAbortHandler)
-		}
-		return nil
-	})
 }
 
 func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) error {

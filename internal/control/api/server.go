@@ -30,6 +30,7 @@ type Server struct {
 	registry     *registry.Client
 	parts        *replica.Reader
 	recordings   *recording.Limiter
+	spool        *recording.Spool
 	apiTokens    *auth.APITokens
 	playbackKeys *auth.Secrets
 	listener     net.Listener
@@ -40,7 +41,7 @@ type Server struct {
 // New binds the node's APIURL.
 func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
 	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
-	s.recordings = recording.NewLimiter()
+	s.recordings, s.spool = recording.NewLimiter(), recording.NewSpool(env.Config.DataDirectory)
 	var err error
 	if s.apiTokens, err = auth.LoadAPITokens(env.Config.APITokenFile); err != nil {
 		return nil, fmt.Errorf("api_token_file: %w", err)

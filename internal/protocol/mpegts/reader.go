@@ -21,5 +21,5 @@ func ListNALUnits(segment []byte) [][]byte {
 		}
 		stream = append(stream, packet[min(start, packetSize):]...)
 	}
-	return bytes.Split(stream, startCode)[min(len(stream), 1):]
+	return bytes.Split(stream, startCode)[1:]
 }
