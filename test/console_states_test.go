@@ -176,6 +176,8 @@ func TestConsoleStates(t *testing.T) {
 			api.waitForText("[data-site=east]", "1,378 ms19")
 		},
 		"the player names the site that it has moved to": func(_ *testing.T, api *consoleAPI) {
+			// The frame's initial document has the console's policy, which forbids eval.
+			api.waitForCondition(`$('#channel iframe')?.contentWindow.location.pathname.startsWith('/watch/')`)
 			api.waitForCondition(`$('#channel iframe')?.contentWindow.eval("parent.postMessage({type: 'livedge-edge', host: 'london.test'}, '*')") || $('#preview-site')`)
 			api.waitForText("#preview-site", "has left san-francisco-airport-2 and plays from london")
 		},
