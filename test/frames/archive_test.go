@@ -159,7 +159,8 @@ func (h *host) checkArchive(t *testing.T) {
 }
 
 func (c *cluster) checkSourceFiles(t *testing.T, show *catalog.Show, archived map[segmentKey]archivedSegment) {
-	for record := range c.ScanIndex(t.Context(), channelID, time.Time{}, time.Time{}) {
+	for record, err := range c.ScanIndex(t.Context(), channelID, time.Time{}, time.Time{}) {
+		require.NoError(t, err)
 		if index := record.Entry.Index; index < show.First || index >= show.Next {
 			continue
 		}
