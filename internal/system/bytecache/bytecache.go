@@ -66,7 +66,8 @@ func (c *Cache[Value]) Get(key string, load func() (Entry[Value], error)) (Value
 		}
 		return entry.Value, err
 	})
-	return result.(Value), err
+	value, _ := result.(Value) // A nil interface has no type.
+	return value, err
 }
 
 // RemoveExpired frees the memory of the values that are past their lifetime.

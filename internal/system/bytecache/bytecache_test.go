@@ -43,3 +43,8 @@ func TestCacheLoadsOnceAndDropsOldAndUnusedValues(t *testing.T) {
 		require.Zero(t, cache.usedBytes)
 	})
 }
+
+func TestFailedLoadOfAnInterfaceValueReturnsItsError(t *testing.T) {
+	_, err := New[any](1000).Get("a", func() (Entry[any], error) { return Entry[any]{}, errors.ErrUnsupported })
+	require.ErrorIs(t, err, errors.ErrUnsupported)
+}
