@@ -72,7 +72,9 @@ func measureArchiveCost(t *testing.T, store string, isWatched bool) {
 		}
 	}
 	const warmUp, duration = 10 * time.Second, 24 * time.Second
-	readCPUTime := func() float64 { return sumMetric(t, running.WithRole(cluster.RoleRegional), "process_cpu_seconds_total") }
+	readCPUTime := func() float64 {
+		return sumMetric(t, running.WithRole(cluster.RoleRegional), "process_cpu_seconds_total")
+	}
 	time.Sleep(warmUp)
 	before := readCPUTime()
 	time.Sleep(duration)

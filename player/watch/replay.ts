@@ -89,7 +89,7 @@ async function startPlayback(start: number): Promise<() => number | undefined> {
     const getStartDate = () => (video as { getStartDate?: () => Date }).getStartDate?.().getTime();
     return () => (getStartDate() || start) + 1000 * video.currentTime;
   }
-  const hls = new Hls({ startPosition: Number(parameters.get("t")) || 0, backBufferLength: 60 });
+  const hls = new Hls({ startPosition: Number(parameters.get("t")) || 0, backBufferLength: 60, maxMaxBufferLength: 20 });
   hls.on(Hls.Events.ERROR, (_, { fatal, type, response }) => {
     if (!fatal) return;
     if (response?.code === 401) showState("failed", "Error", "Cannot play this show", "The playback token is no longer valid.");
