@@ -206,6 +206,9 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 			return
 		}
 	case !v.showEnded:
+		if v.checkStalledTransfer(now) {
+			next = now + busyTickInterval
+		}
 		v.checkLiveness(now)
 		v.applyPendingMove(now)
 		v.reconcileStreams(now)

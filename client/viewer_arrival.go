@@ -45,7 +45,7 @@ func (v *Viewer) isVideoLive(now time.Duration, stream *viewerStream, part *rece
 func (v *Viewer) observeJoinVideo(now time.Duration, stream *viewerStream, part *receivedPart) {
 	if v.firstVideoTime == 0 {
 		v.firstVideoTime, v.firstVideoPoint = part.started, part.timing.StartPoint()
-		if stream.maxVideo != 0 && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
+		if stream.request.IsJoin && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
 			// The edge selects a higher rendition once it has seen the acknowledgements.
 			v.buffer.StartTime = part.started + v.clock.RoundTrip() + joinSwitchWait
 		}

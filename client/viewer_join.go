@@ -31,7 +31,7 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 	var waitTime time.Time
 	for {
 		edgeURL, requested := joiner.EdgeURL(), time.Now()
-		target := r.channelPath + "session?" + formatTLSQuery(edgeURL)
+		target := r.channelPath + "session?" + formatTLSQuery(edgeURL) + push.MeasureParameter + "=1&"
 		if acceptsSteering {
 			target += "steer=1"
 		}

@@ -68,10 +68,14 @@ func (m *transferMeter) observeRead(byteCount int) {
 	}
 	m.current.byteCount = int(total - m.baseBytes)
 	m.current.duration += min(gap, maxReadGap)
-	if m.stream != nil && m.stream.video != noVideo && m.current.duration >= max(ladder.MinBacklogDuration, m.checkedDuration+busyTickInterval) {
+	if m.stream != nil && m.stream.video != noVideo && (m.hasPaused || m.current.duration >= ladder.MinBacklogDuration) && m.current.duration >= m.checkedDuration+busyTickInterval {
 		m.checkedDuration = m.current.duration
 		progress := transfer{byteCount: m.current.byteCount - m.beforePause.byteCount, duration: m.current.duration - m.beforePause.duration}
-		m.viewer.update(m.stream, func(now time.Duration) { m.viewer.observeBacklog(now, m.stream, 0, progress) })
+		m.viewer.update(m.stream, func(now time.Duration) {
+			if m.stream.progress = progress; m.current.duration >= ladder.MinBacklogDuration {
+				m.viewer.observeBacklog(now, m.stream, 0, progress)
+			}
+		})
 	}
 }
 
@@ -89,6 +93,24 @@ func (m *transferMeter) finish(size int) transfer {
 		m.current.byteCount = m.chunkBytes // Most of it arrived with the first read.
 	}
 	return m.current
+}
+
+// burstMeter times a response that the edge sends at once, until a retransmission interrupts it.
+type burstMeter struct {
+	transfer
+	sent, firstRead time.Time
+	isInterrupted   bool
+}
+
+func (m *burstMeter) observeRead(byteCount int) {
+	if m.firstRead.IsZero() {
+		m.firstRead = time.Now()
+		return
+	}
+	elapsed, roundTrip := time.Since(m.firstRead), m.firstRead.Sub(m.sent)
+	if m.isInterrupted = m.isInterrupted || elapsed-m.duration > max(roundTrip*3/4, maxReadGap/2); !m.isInterrupted {
+		m.byteCount, m.duration = m.byteCount+byteCount, elapsed
+	}
 }
 
 // bodyPools hold message bodies by size class, so an idle viewer holds none.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +23,8 @@ const (
 	// edgeConnectTimeout precedes it on a new connection, and covers the TCP and TLS handshakes.
 	edgeConnectTimeout = 1500 * time.Millisecond
 	maxSessionSize     = 1 << 20
+	// maxSessionTransfer, from the first byte of a session, ends the measurement of the path.
+	maxSessionTransfer = 200 * time.Millisecond
 	// maxIdleDuration is less than the time for which an edge waits for a request.
 	maxIdleDuration = 8 * time.Second
 )
@@ -201,6 +202,8 @@ type timedSession struct {
 	push.Session
 	received  time.Time
 	roundTrip time.Duration
+	// transfer is the response after its first read.
+	transfer transfer
 	// waitTime is the cluster time from which a join may have missed the start of the show, or zero.
 	waitTime time.Time
 }
@@ -220,19 +223,23 @@ func (r *requester) fetchSession(ctx context.Context, conn *httpconn.Conn, repor
 	conn.Rebind(requestContext)
 	sent := time.Now()
 	conn.QueueGet(target)
+	meter := burstMeter{sent: sent}
+	conn.OnRead = meter.observeRead
 	response, err := r.readResponse(requestContext, conn, &report)
-	body, readErr := []byte(nil), report.Err
-	if readErr == nil {
-		body, readErr = io.ReadAll(io.LimitReader(response, maxSessionSize))
+	body := &io.LimitedReader{R: response, N: maxSessionSize}
+	if report.Err == nil {
+		if err == nil {
+			err = json.NewDecoder(body).Decode(&session.Session)
+			// The padding may overflow a slow link's buffer, and a new connection is sooner than its repair.
+			defer time.AfterFunc(time.Until(meter.firstRead.Add(maxSessionTransfer)), cancel).Stop()
+		}
+		_, report.Err = io.Copy(io.Discard, body)
 	}
-	if readErr != nil || len(body) == maxSessionSize {
+	if conn.OnRead, session.transfer = nil, meter.transfer; report.Err != nil || body.N == 0 {
 		conn.Close()
 		conn = nil
 	} else {
 		conn.Rebind(ctx)
-	}
-	if err = cmp.Or(err, readErr); err == nil {
-		err = json.Unmarshal(body, &session.Session)
 	}
 	// The edge's own URL may not be reachable from here, as behind a proxy.
 	session.Edge.URL, session.received = report.EdgeURL, report.Started

@@ -59,6 +59,7 @@ func (v *Viewer) start(ctx context.Context) error {
 	v.route.joinEdge, v.route.returnTimer = session.Edge, failover.NewReturnTimer(rand.Float64())
 	v.events.ObserveWait(session.waitTime)
 	v.observeClockSample(session)
+	v.ladder.ObserveSession(session.transfer.byteCount, session.transfer.duration)
 	if v.clock.RoundTrip() >= slowRoundTrip && (!session.Adapts || v.options.Protocol == ProtocolHLS) {
 		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })
 	}
@@ -90,6 +91,7 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
 	v.buffer.Pacer.IsImmediate = session.IsImmediate && v.acceptsChunks()
 	v.ladder.SetEdgeAdapts(session.Adapts && v.options.Protocol != ProtocolHLS)
+	v.ladder.ObserveRoundTrips(v.clock.RoundTrip(), time.Duration(session.RoundTripMicroseconds)*time.Microsecond)
 	v.applyTracks(now, session)
 	v.setDegraded(session.State == push.StateDegraded)
 }

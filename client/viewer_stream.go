@@ -89,6 +89,8 @@ type viewerStream struct {
 	isLive, isVideoLive, hasVideoPart bool
 	// isInterim marks the stream of openInterimStream.
 	isInterim bool
+	// progress is the latest measurement of the video transfer that is under way, if that has taken long.
+	progress transfer
 	// lateCount counts the latest video parts that arrived after they were due.
 	lateCount int
 	// skipCause explains the video that request leaves out.
@@ -173,6 +175,7 @@ func (v *Viewer) reconcileStreams(now time.Duration) {
 	} else if v.options.Protocol == ProtocolPushSingle {
 		required = []streamTracks{{audio: true, video: video, isWhole: audio.isWhole}}
 	}
+	v.leaveCollapsedStream(now)
 	for _, stream := range v.streams {
 		if stream.role == roleActive && (stream.edge.URL != v.route.edge.URL || !slices.Contains(required, stream.streamTracks)) {
 			stream.retire(now)

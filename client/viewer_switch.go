@@ -103,6 +103,37 @@ func (v *Viewer) isDelegated(now time.Duration, stream *viewerStream) bool {
 	return stream.maxVideo != 0 && v.ladder.IsDelegated(now)
 }
 
+// checkStalledTransfer judges a slow transfer again without a further read, since a link
+// that has collapsed drops packets, and then delivers nothing for a while. It reports whether there is one.
+func (v *Viewer) checkStalledTransfer(now time.Duration) bool {
+	stream := v.streams.find(func(stream *viewerStream) bool {
+		return stream.role == roleActive && stream.progress.duration > 0 && v.isDelegated(now, stream)
+	})
+	if stream != nil {
+		progress := stream.progress
+		progress.duration += min(stream.measureSilence(now), maxReadGap)
+		v.observeBacklog(now, stream, 0, progress)
+	}
+	return stream != nil
+}
+
+// leaveCollapsedStream closes the stream whose rendition the edge selects, if the ladder has left that rendition,
+// which it does only after a collapse of the link. The replacement gets that link to itself.
+func (v *Viewer) leaveCollapsedStream(now time.Duration) {
+	stream := v.streams.find(func(stream *viewerStream) bool {
+		return stream.role == roleActive && v.isDelegated(now, stream) && stream.video != v.selectVideo()
+	})
+	if stream == nil {
+		return
+	}
+	if stream.hasVideoPart && stream.video != noVideo {
+		v.reportGap(ViewerGap{Track: stream.video, From: max(stream.nextVideo, stream.request.VideoFrom), To: math.MaxUint64, Cause: ViewerGapLadderStep})
+	}
+	v.streams.close(func(other *viewerStream) bool { return other == stream || isHedge(other) })
+	v.hedger.ObserveReconnect(now)
+	v.restartJoin()
+}
+
 // handleSwitch follows the edge, which continues stream on another track. A stream that the ladder has left ends there.
 func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message push.Switch) {
 	track, rendition := noVideo, ladder.AudioOnly
@@ -116,7 +147,7 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message p
 		return
 	}
 	previous, next := stream.video, max(stream.nextVideo, stream.request.VideoFrom)
-	if stream.video, stream.hasSwitch = track, true; stream.maxVideo == 0 || track == previous && message.Index == next {
+	if stream.video, stream.hasSwitch, stream.progress = track, true, (transfer{}); stream.maxVideo == 0 || track == previous && message.Index == next {
 		return
 	}
 	if previous != noVideo && stream.hasVideoPart && (track == noVideo || message.Index > next) {
@@ -151,7 +182,7 @@ func (v *Viewer) abandonReportedVideo(track Track, from uint64) {
 // buildRequest returns the request that continues tracks from the viewer's position.
 func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Request {
 	request := push.Request{Resume: true, From: v.nextAudio, AllowsChunks: !tracks.isWhole, MaxRendition: tracks.maxVideo}
-	request.IsJoin = tracks.maxVideo != 0 && !v.buffer.HasStarted()
+	request.IsJoin = tracks.maxVideo != 0 && !v.buffer.HasStarted() && !v.ladder.IsMeasured()
 	if tracks.audio {
 		if request.AllowsChunks {
 			request.AudioAfter = v.audioChunk.findResumePosition(request.From)

@@ -30,7 +30,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 	reported := &v.reported[part.Track].indexes
 	v.reportReceived(now, stream, part, isOverlap(part.Index, stream.request.VideoFrom, stream.nextVideo, reported.next) && reported.contains(part.Index))
 	stream.isVideoLive = stream.isVideoLive || stream.hasVideoPart && v.isVideoLive(now, stream, part)
-	stream.hasVideoPart, stream.messageTime, v.route.videoFailureCount = true, now, 0
+	stream.hasVideoPart, stream.messageTime, stream.progress, v.route.videoFailureCount = true, now, transfer{}, 0
 	if isSwitch {
 		// After a step down, the frames that the viewer has of the higher rendition are decoded but not shown.
 		if part.Track < v.videoTrack || !v.buffer.HasStarted() {

@@ -20,7 +20,9 @@ const RESERVE_MEMORY = 1500;
 export const STEP_DOWN_RESERVE = 450;
 const MAX_EDGE_OVERLOAD = 200;
 const MAX_AUDIO_LAG = 700;
-const MAX_COLLAPSE_LAG = 350;
+const MAX_COLLAPSE_LAG = 200;
+const DIRECT_RATIO = 0.6;
+const MAX_DIRECT_AUDIO_LAG = 1100;
 const MIN_OWN_DURATION = 15_000;
 const MAX_OWN_DURATION = 480_000;
 const MIN_DWELL = 2000;
@@ -29,6 +31,9 @@ const FAILURE_WINDOW = 8000;
 const JOIN_DURATION = 1500;
 const JOIN_STEP_UP_DURATION = 800;
 const JOIN_HEADROOM = 1.25;
+const SESSION_HEADROOM = 1.2;
+const MIN_SESSION_BYTES = 2000;
+const MIN_SESSION_DURATION = 3;
 const SWITCH_COST = 16_000;
 const SAFE_HEADROOM = 1.35;
 const MAX_CREDIT = 60_000;
@@ -68,6 +73,10 @@ export class Ladder {
   edgeAdapts = false;
   /** How much later the next audio is than the earliest has been. The caller keeps it current. */
   audioLag = 0;
+  /** Whether the session has shown the first rendition, so that the edge need not. */
+  isMeasured = false;
+  /** Whether no proxy is between the viewer and the edge. */
+  edgeSeesLink = false;
   #delegationTime = -Infinity;
   #overloadTime: number | undefined;
   #ownDuration = MIN_OWN_DURATION;
@@ -164,11 +173,39 @@ export class Ladder {
     }
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
     if (this.isDelegated(now) && this.#getBitrate(this.rendition) > 0) return;
-    let selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT));
+    if (hadVideo) {
+      this.#switchTo(now, this.#selectVideo(UP_HEADROOM));
+      return;
+    }
+    const selected = this.#selectFirstRendition(now);
+    [this.rendition, this.#lastVideo, this.#joinTime, this.#creditTime] = [selected, selected, now, now];
+  }
+
+  /** Returns the best rendition that the estimate carries with headroom, or else the lowest. */
+  #selectVideo(headroom: number): number {
+    const selected = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT), headroom);
+    return selected === AUDIO_ONLY ? this.lowest : selected;
+  }
+
+  #selectFirstRendition(now: number): number {
+    if (this.isMeasured && this.bandwidth < SLOW_RATIO * this.#getBitrate(this.lowest)) {
+      this.#constrainedTime = now;
+      return AUDIO_ONLY;
+    }
+    if (this.isMeasured) return this.#selectVideo(SESSION_HEADROOM);
     const spareRate = CONSTRAINT_RATIO * Math.max(...this.#renditions.map(({ bitrate }) => bitrate));
-    if (selected === AUDIO_ONLY || (this.isDelegated(now) && !hadVideo && this.bandwidth < spareRate)) selected = this.lowest;
-    if (hadVideo) this.#switchTo(now, selected);
-    else [this.rendition, this.#lastVideo, this.#joinTime, this.#creditTime] = [selected, selected, now, now];
+    return this.isDelegated(now) && this.bandwidth < spareRate ? this.lowest : this.#selectVideo(UP_HEADROOM);
+  }
+
+  /** Records, before setRenditions, the transfer of the join's session after its first packet. */
+  observeSession(transfer: Transfer): void {
+    this.isMeasured = transfer.byteCount >= MIN_SESSION_BYTES && transfer.duration >= MIN_SESSION_DURATION;
+    if (this.isMeasured) this.#resetSamples(computeRate(transfer));
+  }
+
+  /** Takes the round trip to the serving edge, as the viewer and as the edge have measured it. */
+  observeRoundTrips(atViewer: number, atEdge: number): void {
+    this.edgeSeesLink = atEdge > DIRECT_RATIO * atViewer;
   }
 
   /** Records the transfer of one whole video part. */
@@ -272,16 +309,22 @@ export class Ladder {
   }
 
   /** Returns false while the edge has time to step down. */
+  /** Reports whether the ladder leaves the edge's rendition. If the edge does not see the link, it also ends the delegation for a while. */
+  #overrideEdge(now: number, bandwidth: number): boolean {
+    const maxLag = this.edgeSeesLink ? MAX_DIRECT_AUDIO_LAG : MAX_AUDIO_LAG;
+    if (this.#overloadTime === undefined || this.audioLag < maxLag) this.#overloadTime = now;
+    this.#constrainedTime = now;
+    // The edge cannot recall what it has sent into a link that has collapsed.
+    const isCollapse = this.audioLag >= MAX_COLLAPSE_LAG && bandwidth < COLLAPSE_RATIO * this.#getBitrate(this.rendition);
+    if (now - this.#overloadTime < MAX_EDGE_OVERLOAD && !isCollapse) return false;
+    this.#overloadTime = undefined;
+    if (!isCollapse || !this.edgeSeesLink)
+      [this.#delegationTime, this.#ownDuration] = [now + this.#ownDuration, Math.min(2 * this.#ownDuration, MAX_OWN_DURATION)];
+    return true;
+  }
+
   #stepDown(now: number, bandwidth: number): boolean {
-    if (this.isDelegated(now)) {
-      if (this.#overloadTime === undefined || this.audioLag < MAX_AUDIO_LAG) this.#overloadTime = now;
-      this.#constrainedTime = now;
-      // The edge cannot recall what it has sent into a link that has collapsed.
-      const isCollapse = this.audioLag >= MAX_COLLAPSE_LAG && bandwidth < COLLAPSE_RATIO * this.#getBitrate(this.rendition);
-      if (now - this.#overloadTime < MAX_EDGE_OVERLOAD && !isCollapse) return false;
-      [this.#delegationTime, this.#overloadTime] = [now + this.#ownDuration, undefined];
-      this.#ownDuration = Math.min(2 * this.#ownDuration, MAX_OWN_DURATION);
-    }
+    if (this.isDelegated(now) && !this.#overrideEdge(now, bandwidth)) return false;
     let selected = AUDIO_ONLY;
     for (let index = this.rendition + 1; index < this.#renditions.length; index++) {
       if (this.#isAvailable(index) && bandwidth >= SLOW_RATIO * this.#getBitrate(index)) {

@@ -348,7 +348,7 @@ export class Player {
   }
 
   #formatJoinQuery(channel: string, isReconnect: boolean): string {
-    return (isReconnect ? "from=0&" : this.#options.acceptSteering ? "steer=1&" : "") + this.#formatCmcd(channel);
+    return (isReconnect ? "from=0&" : `measure=1&${this.#options.acceptSteering ? "steer=1&" : ""}`) + this.#formatCmcd(channel);
   }
 
   /** Returns the CMCD query parameter (CTA-5004). Keys are in alphabetical order, and sizes in the specified units. */

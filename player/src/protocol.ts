@@ -1,5 +1,6 @@
 // The session document and the push stream, as docs/protocols.md specifies them.
 // Decoded times are in ms.
+import type { Transfer } from "./ladder.js";
 
 export const TRACK_ENTRIES = 0;
 export const TRACK_AUDIO = 1;
@@ -44,6 +45,10 @@ export interface Session {
   immediate?: boolean;
   /** True if the edge selects the rendition of a response with adapt. */
   adapts?: boolean;
+  /** The round trip of the edge's end of the connection. */
+  round_trip_us?: number;
+  /** Set by fetchSession: what arrived after the first read. */
+  transfer?: Transfer;
   edge: Edge;
   state: string;
   server_time_us: number;

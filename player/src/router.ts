@@ -104,6 +104,17 @@ export class Router {
     this.#cancelledVideo = undefined;
   }
 
+  /**
+   * Closes the stream whose rendition the edge selects, unless it carries selectedVideo. The ladder
+   * leaves that rendition only after a collapse of the link, which the replacement gets to itself.
+   */
+  leaveCollapsedStream(now: number, selectedVideo: number): void {
+    const left = this.streams.find(({ role, maxVideo, video }) => role === "active" && maxVideo > 0 && video !== selectedVideo);
+    if (!left) return;
+    this.closeStreams((stream) => stream === left || stream.role === "hedge");
+    this.#hedger.observeReconnect(now);
+  }
+
   /** Replaces every stream by a new request. Each continues until its replacement has caught up. */
   renewStreams(now: number): void {
     for (const stream of this.streams) {

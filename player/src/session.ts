@@ -1,10 +1,14 @@
 import type { ClusterClock } from "./clock.js";
 import { type Attempt, Joiner } from "./failover.js";
+import type { Transfer } from "./ladder.js";
 import { type EventPage, formatChannelUrl, formatTlsQuery, type Position, type Session } from "./protocol.js";
 import { fetchOk, StatusError } from "./stream.js";
 
 /** Covers the 800 ms for which an edge waits for a cold channel, and two redirects. */
 const SESSION_TIMEOUT = 2500;
+/** From the first byte of a session, this ends the measurement of the path. */
+const MAX_SESSION_TRANSFER = 200;
+const MIN_RETRANSMISSION_GAP = 60;
 /** Exceeds the 3 s for which an edge waits for the replicas. */
 const EVENT_PAGE_TIMEOUT = 5000;
 const STATUS_OUTCOMES: Record<number, Attempt["outcome"]> = { 401: "rejected", 404: "rejected", 410: "offline" };
@@ -37,19 +41,41 @@ export function limitSignal(parent: AbortSignal, timeout: number): AbortSignal {
   return controller.signal;
 }
 
+/** Reads a body that the edge sends at once, and times it after its first read, until a retransmission interrupts it. */
+async function readPaddedJson(response: Response, roundTrip: number): Promise<{ text: string; transfer: Transfer }> {
+  const [reader, decoder, transfer] = [response.body?.getReader(), new TextDecoder(), { byteCount: 0, duration: 0 }];
+  let [text, firstReadTime, isInterrupted] = ["", Infinity, false];
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  for (let result = await reader?.read(); result && !result.done; result = await reader?.read()) {
+    const elapsed = performance.now() - firstReadTime;
+    text += decoder.decode(result.value, { stream: true });
+    isInterrupted ||= elapsed - transfer.duration > Math.max(0.75 * roundTrip, MIN_RETRANSMISSION_GAP);
+    if (elapsed < 0) firstReadTime = performance.now();
+    else if (!isInterrupted) [transfer.byteCount, transfer.duration] = [transfer.byteCount + result.value.length, elapsed];
+    // The padding follows the document, and may overflow a slow link's buffer.
+    if (text.includes("}\n\n"))
+      timer ??= setTimeout(() => reader?.cancel().catch(() => {}), firstReadTime + MAX_SESSION_TRANSFER - performance.now());
+  }
+  clearTimeout(timer);
+  return { text, transfer };
+}
+
 /** Fetches the session document, following redirects, and takes a clock sample from it. */
 export async function fetchSession(source: ChannelSource, edgeUrl: string, query: string): Promise<Session> {
   const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}session?${formatTlsQuery(edgeUrl)}${query}`;
   const requested = performance.now();
   const response = await fetchOk(url, limitSignal(source.signal, SESSION_TIMEOUT));
   const received = performance.now();
-  const session: Session = await response.json();
+  const { text, transfer } = await readPaddedJson(response, received - requested);
+  const session: Session = JSON.parse(text);
   // Resource timing excludes the connection setup and the page's own event queue.
   const timing = performance.getEntriesByName(url).at(-1) as PerformanceResourceTiming | undefined;
   const isTimed = timing !== undefined && timing.requestStart >= requested;
   const [sent, arrived] = isTimed ? [timing.requestStart, timing.responseStart] : [requested, received];
   source.clock.observeRoundTrip(arrived - sent - session.held_us / 1000);
   source.clock.observeServerTime(arrived, session.server_time_us / 1000);
+  // A busy page reads later than the bytes arrive.
+  session.transfer = { ...transfer, duration: Math.min(transfer.duration, isTimed ? timing.responseEnd - arrived : Infinity) };
   // The edge's own URL may not be reachable from here, as behind a proxy.
   session.edge.url = response.redirected ? new URL(response.url).origin : edgeUrl;
   return session;

@@ -54,6 +54,15 @@ export class TransferMeter {
     readonly onBacklog: (progress: Transfer) => void = () => {},
   ) {}
 
+  /** Returns the transfer that is under way, with the wait for its next bytes, if it has taken long. */
+  measureProgress(now: number): Transfer | undefined {
+    if (!this.#current) return undefined;
+    const duration = this.#current.duration + (this.#beforePause ? Math.min(now - this.readTime, MAX_READ_GAP) : 0);
+    const before = this.#beforePause ?? NO_TRANSFER;
+    if (duration < MIN_BACKLOG_DURATION) return undefined;
+    return { byteCount: this.#current.byteCount - before.byteCount, duration: duration - before.duration };
+  }
+
   begin(): void {
     this.idle = this.readTime - this.#finishTime;
     [this.#current, this.#beforePause] = [NO_TRANSFER, undefined];
@@ -81,11 +90,8 @@ export class TransferMeter {
       }
       this.readTime = this.total.readTime = now;
       consume(result.value);
-      if (this.#current && this.#current.duration >= MIN_BACKLOG_DURATION) {
-        const { byteCount, duration } = this.#current;
-        const before = this.#beforePause ?? NO_TRANSFER;
-        this.onBacklog({ byteCount: byteCount - before.byteCount, duration: duration - before.duration });
-      }
+      const progress = this.measureProgress(now);
+      if (progress) this.onBacklog(progress);
     }
   }
 

@@ -160,6 +160,7 @@ export class Viewer implements RouterHost {
     this.#listed = { segment, part };
     this.audioResumeTime = performance.now();
     this.audioTime = this.timelyAudioTime = this.audioResumeTime + 2 * source.clock.roundTrip;
+    this.ladder.observeSession(session.transfer ?? NO_TRANSFER);
     this.#applyEdge(session);
     this.#applyTracks(session);
   }
@@ -221,6 +222,7 @@ export class Viewer implements RouterHost {
       }
       this.router.isInOutage &&= !playout.isPlaying;
       this.router.checkLiveness(now);
+      if (this.ladder.isDelegated(now) && !this.isPreloading) this.router.leaveCollapsedStream(now, this.#selectedVideo);
       this.router.reconcile(now, this.#listRequiredStreams(now));
       if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
@@ -241,6 +243,9 @@ export class Viewer implements RouterHost {
     // An edge of an earlier release ignores adapt.
     if (!stream.hasSwitch && (stream.nextVideo > 0 || (stream.nextAudio > 0 && now - stream.roleTime > ANSWER_TIMEOUT)))
       this.ladder.edgeAdapts = false;
+    // A link that has collapsed drops packets, and then delivers nothing for a while.
+    const progress = stream.meter.measureProgress(now);
+    if (progress && stream.video > 0) this.#observeBacklog(now, stream, 0, progress);
     // A proxy that buffers hides a slow link from the edge, and delivers in bursts that the ladder cannot measure.
     if (stream.isLive && stream.video > 0 && this.#audioLag.isQueued)
       this.#observeBacklog(now, stream, MAX_VIDEO_LAG, NO_TRANSFER);
@@ -368,7 +373,7 @@ export class Viewer implements RouterHost {
       videoFrom: Math.max(videoFrom, firstIndex),
       alignToKeyframe,
       maxBacklog,
-      isJoin: !planner.position.hasStarted,
+      isJoin: !planner.position.hasStarted && !this.ladder.isMeasured,
       audioAfter: this.#audioAfter,
       videoAfter: alignToKeyframe ? "" : this.#cursor.nextPosition,
       videoCaptureEnd: this.#cursor.captureEnd,
@@ -551,7 +556,7 @@ export class Viewer implements RouterHost {
     const startsInterim = stream.isInterim === true && cursor.track === 0;
     const isSwitch = span.track !== cursor.track && span.keyframe && (isSelected || hasHole || startsInterim);
     // The edge may restart a join on a higher rendition once it has seen the first acknowledgements.
-    if (isSwitch && stream.maxVideo > 0 && span.track > stream.maxVideo)
+    if (isSwitch && stream.start.isJoin && stream.maxVideo > 0 && span.track > stream.maxVideo)
       playout.startTime ||= now + source.clock.roundTrip + SWITCH_MARGIN;
     const frames = cursor.advance(stream, span, isSwitch);
     // Playback must not outrun a backlog from which it plays.
@@ -636,7 +641,8 @@ export class Viewer implements RouterHost {
     if (!playout.accepts(this.#bitrates.has(TRACK_AUDIO), this.declaredVideo !== 0)) onEnd(new Error("tracks changed"));
   }
 
-  #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate }: Session): void {
+  #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate, round_trip_us }: Session): void {
+    this.ladder.observeRoundTrips(this.#options.source.clock.roundTrip, (round_trip_us ?? 0) / 1000);
     this.ladder.edgeAdapts =
       adapts === true && this.protocol !== "hls" && this.#options.source.clock.roundTrip < DISTANT_ROUND_TRIP;
     this.#options.playout.pacer.budget = budget_ms ?? 0;

@@ -46,6 +46,11 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
     audio: () => ladder.observeAudio(transfer),
     backlog: () => ladder.observeBacklog(now, step.lag ?? 0, transfer),
     follow: () => ladder.follow(now, step.rendition),
+    session: () => {
+      ladder.observeSession(transfer);
+      return ladder.isMeasured;
+    },
+    round_trips: () => ladder.observeRoundTrips(transfer.duration, step.lag ?? 0),
     start_playout: () => ladder.startPlayout(),
     start_probe: () => ladder.startProbe(now),
     probe: () => ladder.observeProbe(now, transfer),

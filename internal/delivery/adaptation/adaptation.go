@@ -2,8 +2,8 @@
 // connection delivers, and keeps the connection's queue short.
 //
 // It has no I/O or clock: each method takes the time since an arbitrary origin.
-// Before each write, the caller passes a Sample of the socket to Update. It
-// applies the Decision, writes video as far as GetWindow allows, and then adds
+// Before each write, the caller passes a Sample of the socket to Update, and the socket
+// to TuneSocket. It applies the Decision, writes video as far as GetWindow allows, and then adds
 // the bytes of GetPadding.
 package adaptation
 
@@ -22,8 +22,9 @@ const never = time.Duration(math.MinInt64 / 2)
 
 const (
 	// maxQueueDelay is the data, beyond a round trip's, that a response commits to its connection.
-	maxQueueDelay = 100 * time.Millisecond
-	// A rendition is too high once a busy path has fallen maxDeficit behind its bitrate, over at least minShortfall.
+	maxQueueDelay = 60 * time.Millisecond
+	// A rendition is too high once a busy path has fallen behind its bitrate by maxDeficit and half a round trip, which a
+	// retransmission can cost, over at least minShortfall.
 	// It also is if video is maxSteadyLag late and the path has no downHeadroom to catch up.
 	maxDeficit   = 90 * time.Millisecond
 	minShortfall = 200 * time.Millisecond
@@ -118,6 +119,9 @@ type Controller struct {
 	lowestBitrate float64
 	// constrainedTime is when the path was last the limit. Being busy is not enough, since the backlog of a join makes any path busy.
 	constrainedTime time.Duration
+	tuning          tuning
+	// isResuming is true before the first Update of a response that starts on the viewer's own choice.
+	isResuming bool
 }
 
 // New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
@@ -126,13 +130,15 @@ func New(now time.Duration, sample Sample, rendition int, isJoin bool) *Controll
 	if isJoin {
 		c.join = &join{startTime: now, startBytes: sample.WrittenBytes}
 	} else {
-		c.probe.isRecovering = true
+		c.probe.isRecovering, c.isResuming = true, true
+		c.path.slowStartEnd = now + slowStartRoundTrips*sample.RoundTrip
 	}
 	return c
 }
 
 // Update takes the state of the connection and of the response.
 func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, video Video) Decision {
+	interval := now - c.path.sampleTime
 	busy := c.path.update(now, sample, c.join == nil && video.Backlog > maxSampleInterval)
 	if busy.duration > 0 && c.path.writeCount > 0 && c.path.recent.getBitrate() < constraintRatio*slices.Max(ladder[:]) {
 		c.constrainedTime = now
@@ -140,13 +146,17 @@ func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, vi
 	if c.join != nil {
 		return c.updateJoin(now, ladder)
 	}
+	if c.isResuming {
+		c.isResuming = false
+		c.tuning.limitBacklog(now, ladder, video)
+	}
 	lag := video.Backlog + c.path.queueDelay
 	c.updateDeficit(busy, video.Bitrate)
 	c.takeNewRendition(ladder)
 	if video.Rendition != AudioOnly {
 		c.stepDown(now, ladder, video, lag)
 	}
-	c.updateProbe(now, ladder, video, lag)
+	c.updateProbe(now, interval, ladder, video, lag)
 	return c.selectMethod(now, ladder, video, lag)
 }
 
@@ -160,14 +170,13 @@ func (c *Controller) updateDeficit(busy transfer, bitrate float64) {
 
 // adoptShortfall forgets the capacity from before the shortfall.
 func (c *Controller) adoptShortfall() {
-	if c.shortfall.duration < c.path.recent.duration {
-		c.path.recent = c.shortfall
-	}
+	c.path.recent = transfer{}
+	c.path.addRecent(c.shortfall)
 	c.deficit, c.shortfall = 0, transfer{}
 }
 
 func (c *Controller) stepDown(now time.Duration, ladder *Ladder, video Video, lag time.Duration) {
-	hasDeficit := c.deficit > maxDeficit && c.shortfall.duration >= minShortfall
+	hasDeficit := c.deficit > maxDeficit+c.path.getBaseRoundTrip()/2 && c.shortfall.duration >= minShortfall
 	if hasDeficit {
 		c.adoptShortfall()
 	}
@@ -176,6 +185,9 @@ func (c *Controller) stepDown(now time.Duration, ladder *Ladder, video Video, la
 	case c.rendition > video.Rendition && lag < jitterTolerance && (capacity == 0 || capacity > upHeadroom*video.Bitrate):
 		c.rendition = video.Rendition // The path has recovered before the keyframe.
 	case capacity == 0 || lowest == AudioOnly:
+	case c.rendition > video.Rendition && c.rendition != AudioOnly:
+		// The measurement continues until the keyframe.
+		c.rendition = ladder.selectRendition(min(capacity/downHeadroom, video.Bitrate-1))
 	case video.Rendition >= lowest:
 		if hasDeficit {
 			c.shortTime = now
@@ -239,7 +251,7 @@ func (c *Controller) selectMethod(now time.Duration, ladder *Ladder, video Video
 
 // ObserveSwitch records that the viewer has changed from one rendition to another.
 func (c *Controller) ObserveSwitch(now time.Duration) {
-	if c.deficit, c.shortfall = 0, (transfer{}); !c.probe.followsJoin {
+	if c.deficit, c.shortfall = 0, (transfer{}); c.probe.freeCount == 0 {
 		c.probe.chargeSwitch(now)
 	}
 }
@@ -264,10 +276,11 @@ func (c *Controller) GetWindow(now time.Duration, bitrate float64) int {
 	if capacity == 0 || !c.path.isBusy() {
 		capacity = max(capacity, 1.5*bitrate)
 	}
+	capacity = max(capacity, 1.5*c.probe.bitrate) // Padding must not keep video waiting.
 	queueDelay := maxQueueDelay
-	if c.path.isBusy() && c.deficit < jitterTolerance {
+	if c.path.isBusy() && c.deficit < jitterTolerance && now-c.path.overflowTime > constraintMemory {
 		queueDelay = maxRouteChange // Any less would limit the rate after a change of route, which would look like congestion.
 	}
-	window := max(capacity, bitrate/2) / 8 * (c.path.getBaseRoundTrip() + queueDelay).Seconds()
+	window := max(capacity, bitrate/2) / 8 * (c.path.floorRoundTrip + queueDelay).Seconds()
 	return int(window) - int(c.path.WrittenBytes-c.path.DeliveredBytes)
 }

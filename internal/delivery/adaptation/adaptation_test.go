@@ -77,7 +77,7 @@ func (s *fluidSession) apply(decision Decision) {
 		}
 		size += s.getBitrate() / 8 * testStep.Seconds()
 	}
-	padding := float64(s.GetPadding(s.now, int(size)))
+	padding := float64(s.GetPadding(int(size)))
 	s.written, s.padding = s.written+size+padding, s.padding+padding
 }
 

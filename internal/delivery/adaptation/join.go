@@ -48,7 +48,7 @@ func (c *Controller) updateJoin(now time.Duration, ladder *Ladder) Decision {
 		return Decision{Rendition: c.rendition}
 	}
 	c.join, c.probe = nil, newProbe(now)
-	c.probe.followsJoin = true
+	c.probe.freeCount = 1
 	decision := Decision{Rendition: selected}
 	if selected > c.rendition || delivered.duration < restartDuration {
 		decision.Method = Rewind

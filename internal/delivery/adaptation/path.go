@@ -17,6 +17,12 @@ const (
 const (
 	// The base round trip is the lowest of the last one to two baseRoundTripPeriod, so it follows a change of route.
 	baseRoundTripPeriod = 2 * time.Second
+	// minNetworkQueue exceeds what jitter and delayed acknowledgements add to the smoothed round trip.
+	minNetworkQueue = 35 * time.Millisecond
+	// Slow start reaches 20 Mbit/s within slowStartRoundTrips of 80 ms.
+	slowStartRoundTrips = 4
+	// floorRoundTrip rises by at most 1 ms in floorRiseDivisor ms.
+	floorRiseDivisor = 200
 	// maxSampleInterval is the longest time between two busy samples in which the path cannot have been idle for long.
 	maxSampleInterval = 45 * time.Millisecond
 	// minPause exceeds the time between the samples of a response whose socket is full, on a path of 2.5 Mbit/s.
@@ -34,8 +40,8 @@ type Sample struct {
 	WrittenBytes, DeliveredBytes int64
 	// RoundTrip is the smoothed round-trip time.
 	RoundTrip time.Duration
-	// IsPaused is true while congestion control sends nearly nothing, to measure the round trip.
-	IsPaused bool
+	// IsRecovering is true while lost segments are sent again.
+	IsRecovering bool
 }
 
 // transfer is the bytes that a busy path has delivered in some time.
@@ -68,6 +74,8 @@ type path struct {
 	// roundTrips has the lowest of the period that began at periodStart, and of the one before.
 	roundTrips  [2]time.Duration
 	periodStart time.Duration
+	// floorRoundTrip follows the base round trip upward only slowly, since a standing queue raises that too.
+	floorRoundTrip time.Duration
 	// queueDelay is the time by which the oldest bytes are overdue.
 	queueDelay time.Duration
 	// isBacklogged is true while the response has more to write than the path has taken.
@@ -78,15 +86,23 @@ type path struct {
 	hasPaused bool
 	recent    transfer
 	busyTime  time.Duration
+	// networkQueueTime is when the round trip last showed a queue, which is then not in the socket.
+	networkQueueTime, slowStartEnd time.Duration
+	// overflowTime is that of the last loss behind a long queue.
+	overflowTime time.Duration
 }
 
 func newPath(now time.Duration, sample Sample) path {
-	return path{Sample: sample, sampleTime: now, periodStart: now, busyTime: never, roundTrips: [2]time.Duration{sample.RoundTrip, sample.RoundTrip}}
+	return path{Sample: sample, sampleTime: now, periodStart: now, busyTime: never, networkQueueTime: never, overflowTime: never, floorRoundTrip: sample.RoundTrip, roundTrips: [2]time.Duration{sample.RoundTrip, sample.RoundTrip}}
 }
 
 func (p *path) getBaseRoundTrip() time.Duration { return min(p.roundTrips[0], p.roundTrips[1]) }
 
 func (p *path) isBusy() bool { return p.queueDelay > jitterTolerance || p.isBacklogged }
+
+func (p *path) hasNetworkQueue(now time.Duration) bool {
+	return now-p.networkQueueTime < capacityLifetime
+}
 
 // getCapacity returns the bit/s that the path has delivered while it was busy, or 0 if that was not recently.
 func (p *path) getCapacity(now time.Duration) float64 {
@@ -109,15 +125,21 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 	// Selective acknowledgements are counted in whole segments, so DeliveredBytes can fall a little.
 	sample.DeliveredBytes = max(sample.DeliveredBytes, previous.DeliveredBytes)
 	p.Sample, p.sampleTime, p.roundTrips[0] = sample, now, min(p.roundTrips[0], sample.RoundTrip)
+	p.floorRoundTrip = min(p.floorRoundTrip+interval/floorRiseDivisor, p.getBaseRoundTrip())
+	if sample.RoundTrip > p.floorRoundTrip+minNetworkQueue {
+		if p.networkQueueTime = now; sample.IsRecovering && sample.RoundTrip > p.floorRoundTrip+2*minNetworkQueue {
+			p.overflowTime = now
+		}
+	}
 	p.measureQueue(now)
 	busy.bytes = float64(sample.DeliveredBytes - previous.DeliveredBytes)
 	switch {
-	// A path that has delivered everything during a long interval has waited for the edge.
-	case sample.IsPaused || previous.IsPaused || !p.isBusy() || p.writeCount == 0 && interval > maxSampleInterval:
+	// A path that has delivered everything during a long interval has waited for the edge, and one in slow start for TCP.
+	case !p.isBusy() || now < p.slowStartEnd && !p.hasNetworkQueue(now) || p.writeCount == 0 && interval > maxSampleInterval:
 		p.raiseCapacity(transfer{busy.bytes, p.stalledTime + interval})
 		p.stalledTime, p.hasPaused = 0, false
 		return transfer{}
-	case p.queueDelay >= interval || wasBusy && (interval <= maxSampleInterval || isBacklogged):
+	case p.queueDelay >= interval || wasBusy && (interval <= maxSampleInterval || isBacklogged || p.queueDelay+p.getBaseRoundTrip() >= interval):
 		busy.duration = interval
 	case p.queueDelay+p.getBaseRoundTrip() >= interval && p.queueDelay > maxSampleInterval && previous.WrittenBytes-previous.DeliveredBytes <= ackTolerance:
 		busy.duration = p.queueDelay // The previous write went to an idle path, and is still arriving.
@@ -130,7 +152,8 @@ func (p *path) update(now time.Duration, sample Sample, isBacklogged bool) (busy
 	}
 	busy.duration, p.stalledTime = p.stalledTime, 0
 	// A single pause may be a timeout or a longer route. A slow path pauses again.
-	if !p.hasPaused && busy.duration > minPause {
+	// A long interval behind a queue is no pause: the socket was full.
+	if !p.hasPaused && busy.duration > minPause && (busy.duration > interval || previous.RoundTrip <= p.floorRoundTrip+minNetworkQueue) {
 		p.hasPaused = true
 		return transfer{}
 	}

@@ -306,6 +306,12 @@ func (c *connection) send(chunks [][]byte) [][]byte {
 // Measure implements Socket.
 func (c *connection) Measure() SocketState { return measureSocket(c.descriptor) }
 
+// RestartCongestionControl implements Socket.
+func (c *connection) RestartCongestionControl() { restartBBR(c.descriptor) }
+
+// LimitPacingRate implements Socket.
+func (c *connection) LimitPacingRate(bitrate int) { limitPacingRate(c.descriptor, bitrate) }
+
 // markIdle starts the idle timeout.
 func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.options.IdleTimeout) }
 

@@ -49,6 +49,11 @@ type Request struct {
 type Socket interface {
 	// Measure costs a system call. It returns the zero value if that fails.
 	Measure() SocketState
+	// RestartCongestionControl makes BBR forget the path's bandwidth, and postpones by 10 s the
+	// pause in which it measures the round trip. It costs three system calls, and does nothing without BBR.
+	RestartCongestionControl()
+	// LimitPacingRate spaces the packets to at most bitrate bit/s. 0 removes the limit. It costs a system call.
+	LimitPacingRate(bitrate int)
 }
 
 // SocketState counts the bytes of all responses of a connection, with their framing.
@@ -57,8 +62,8 @@ type SocketState struct {
 	WrittenBytes, DeliveredBytes int64
 	// RoundTrip is the smoothed round-trip time.
 	RoundTrip time.Duration
-	// IsPaused is true while congestion control sends nearly nothing, to measure the round trip.
-	IsPaused bool
+	// IsRecovering is true while lost segments are sent again.
+	IsRecovering bool
 }
 
 // MeasureRoundTrip returns the kernel's smoothed round-trip time of the

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -14,6 +15,7 @@ import (
 func configureSocket(descriptor int) {
 	setTCPOption(descriptor, unix.TCP_NODELAY, 1)
 	setTCPOption(descriptor, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
+	setCongestionControl(descriptor, "bbr") // Loss-based algorithms cannot carry the top rendition over a lossy last mile.
 }
 
 // configureConnection returns the Socket of connection, or nil.
@@ -66,8 +68,28 @@ func startTimerfd(descriptor int, delay time.Duration) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&schedule)), 0, 0, 0)
 }
 
-// bbrMinWindow is the congestion window, in segments, that BBR keeps for 200 ms in every 10 s (PROBE_RTT).
-const bbrMinWindow = 4
+// setCongestionControl reports false if the kernel lacks the algorithm, or does not allow it to this process.
+func setCongestionControl(descriptor int, name string) bool {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION,
+		uintptr(unsafe.Pointer(unsafe.StringData(name))), uintptr(len(name)), 0)
+	return errno == 0
+}
+
+func limitPacingRate(descriptor, bitrate int) {
+	bytesPerSecond := uint32(math.MaxUint32)
+	if bitrate > 0 {
+		bytesPerSecond = uint32(min(bitrate/8, math.MaxUint32))
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE,
+		uintptr(unsafe.Pointer(&bytesPerSecond)), unsafe.Sizeof(bytesPerSecond), 0)
+}
+
+// restartBBR relies on the kernel to initialize an algorithm at each change, and to keep the congestion window.
+func restartBBR(descriptor int) {
+	if setCongestionControl(descriptor, "bbr") && setCongestionControl(descriptor, "reno") {
+		setCongestionControl(descriptor, "bbr")
+	}
+}
 
 func measureSocket(descriptor int) SocketState {
 	var info unix.TCPInfo
@@ -77,7 +99,7 @@ func measureSocket(descriptor int) SocketState {
 	sentBytes := int64(info.Bytes_sent - info.Bytes_retrans)
 	state := SocketState{
 		WrittenBytes: sentBytes + int64(info.Notsent_bytes), DeliveredBytes: int64(info.Bytes_acked), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
-		IsPaused: info.Snd_cwnd == bbrMinWindow && info.Ca_state == 0 && info.Rtt < 2*info.Min_rtt,
+		IsRecovering: info.Ca_state != 0,
 	}
 	if info.Unacked <= 1 && info.Ca_state == 0 {
 		state.DeliveredBytes = sentBytes // The peer may delay the acknowledgement of one segment, which is up to 64 KiB on loopback.
@@ -93,6 +115,14 @@ type standardSocket struct{ syscall.RawConn }
 func (s standardSocket) Measure() (state SocketState) {
 	_ = s.Control(func(descriptor uintptr) { state = measureSocket(int(descriptor)) })
 	return state
+}
+
+func (s standardSocket) RestartCongestionControl() {
+	_ = s.Control(func(descriptor uintptr) { restartBBR(int(descriptor)) })
+}
+
+func (s standardSocket) LimitPacingRate(bitrate int) {
+	_ = s.Control(func(descriptor uintptr) { limitPacingRate(int(descriptor), bitrate) })
 }
 
 func receiveBytes(descriptor int, buffer []byte) (int, syscall.Errno) {

@@ -34,8 +34,10 @@ const sampleDuration = 200 * time.Millisecond
 // virtualPath selects what the virtual edge gets and sees.
 type virtualPath struct {
 	isStreaming bool
-	// isProxied shows the edge what the emulator's proxy mode does, instead of acknowledgements.
+	// isProxied shows the edge what the emulator's proxy mode does, instead of a model of TCP.
 	isProxied bool
+	// usesKernel runs in real time over the kernel's TCP, and needs the emulator's packet mode.
+	usesKernel bool
 }
 
 // virtualSession is what one viewer played.
@@ -47,21 +49,20 @@ type virtualSession struct {
 	length time.Duration
 	// writeInterval is that of the edge in playOnEachPath.
 	writeInterval time.Duration
-	isStreaming   bool
-	joinTime      time.Time
-	audio, video  []client.ViewerPlayed
-	pushCount     int
+	virtualPath
+	joinTime     time.Time
+	audio, video []client.ViewerPlayed
+	pushCount    int
 }
 
 func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath) {
 	lastMile := emulator.NewLastMile(emulator.Profile{})
-	var hiddenBytes int64
 	for index, step := range s.steps {
 		conditions := emulator.Conditions{
 			Delay: emulator.Duration(s.network.RoundTrip / 2), Jitter: emulator.Duration(s.network.Jitter), Loss: s.network.Loss, Mbps: step.Kbps / 1000, Partition: step.Kbps == 0,
 		}
 		if path.isProxied {
-			conditions.Queue, hiddenBytes = emulator.Duration(emulator.FindReadAhead(conditions)), emulator.ServerBufferBytes
+			conditions.Queue = emulator.Duration(emulator.FindReadAhead(conditions))
 		}
 		if index == 0 {
 			lastMile.SetProfile(emulator.Profile{Conditions: conditions})
@@ -71,8 +72,7 @@ func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath)
 	}
 	defer lastMile.SetProfile(emulator.Profile{}) // A partition would keep the connections open.
 	viewer, err := client.NewViewer(client.ViewerOptions{
-		EdgeURLs: []string{"http://edge"}, Channel: testChannel,
-		Dial: edge.newDialer(lastMile, s.network.RoundTrip+s.network.Jitter, hiddenBytes),
+		EdgeURLs: []string{edge.url}, Channel: testChannel, Dial: edge.newDialer(lastMile, path),
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
 				if played.Track.IsVideo() {
@@ -203,12 +203,19 @@ func (m *mobileTally) String() string {
 
 // runVirtualShow runs play in a bubble with an edge that has had the show of group for a while.
 func runVirtualShow(t *testing.T, f *fixture, group *scenario.ChannelGroup, path virtualPath, play func(*testing.T, *virtualEdge)) {
-	synctest.Test(t, func(t *testing.T) {
+	run := func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		edge := startVirtualEdge(ctx, t, f, group, path.isStreaming)
+		defer cancel()
+		edge := startVirtualEdge(ctx, t, f, group, path)
 		time.Sleep(9 * time.Second)
 		play(t, edge)
-		cancel()
+	}
+	if path.usesKernel {
+		run(t)
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		run(t)
 		time.Sleep(2 * time.Minute) // The emulator's connections close after their delay.
 	})
 }
@@ -247,7 +254,11 @@ func simulateMobileViewers(t *testing.T, f *fixture, path virtualPath) *mobileTa
 	sessions := listMobileSessions(s)
 	t.Run("shows", func(t *testing.T) {
 		for group, starts := range sessions {
-			for shard := range slices.Chunk(slices.Collect(maps.Keys(starts)), 40) {
+			shardSize := 40
+			if path.usesKernel {
+				shardSize = len(starts)
+			}
+			for shard := range slices.Chunk(slices.Collect(maps.Keys(starts)), shardSize) {
 				t.Run(group.Name, func(t *testing.T) {
 					t.Parallel()
 					runVirtualShow(t, f, group, path, func(t *testing.T, edge *virtualEdge) {
@@ -308,6 +319,18 @@ func TestViewersOnMobileLinks(t *testing.T) {
 	}
 }
 
+// TestViewersOverKernelTCP is TestViewersOnMobileLinks in real time, with real packets.
+func TestViewersOverKernelTCP(t *testing.T) {
+	if !emulator.IsPacketMode() {
+		t.Skip("run the test binary under `livedge emulate packets`, with -mobile-share 0.1")
+	}
+	all := simulateMobileViewers(t, newFixture(t, servicetest.Options{}), virtualPath{isStreaming: true, usesKernel: true})
+	assert.Greater(t, all.deliveredKbps/all.feasibleKbps, 0.8)
+	assert.Less(t, all.longestSilence, 2*time.Second)
+	assert.Less(t, all.getLateShare(), 0.01)
+	assert.Less(t, float64(all.oscillatingCount)/float64(all.ratedCount), 0.05)
+}
+
 // playOnEachPath plays a copy of model on each of virtualPaths, and passes it to check.
 func playOnEachPath(t *testing.T, model virtualSession, check func(*testing.T, *virtualSession)) {
 	f := newFixture(t, servicetest.Options{})
@@ -316,7 +339,7 @@ func playOnEachPath(t *testing.T, model virtualSession, check func(*testing.T, *
 	for name, path := range virtualPaths {
 		t.Run(name, func(t *testing.T) {
 			session := model
-			session.isStreaming = path.isStreaming
+			session.virtualPath = path
 			runVirtualShow(t, f, session.group, path, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, path) })
 			t.Log(new(mobileTally).add(&session))
 			check(t, &session)
@@ -328,7 +351,11 @@ func TestEdgeStepsDownWithoutARequest(t *testing.T) {
 	steps := []scenario.BandwidthStep{{Kbps: 8000}, {At: 6 * time.Second, Kbps: 1900}}
 	playOnEachPath(t, virtualSession{network: scenario.Network{RoundTrip: 60 * time.Millisecond}, steps: steps, length: 12 * time.Second}, func(t *testing.T, s *virtualSession) {
 		var tally mobileTally
-		require.Regexp(t, `0+\[1900\]0*\.?1+$`, tally.add(s))
+		expected := `0+\[1900\]0*\.?1+$`
+		if !s.isStreaming && !s.isProxied {
+			expected = `0+\[1900\]0*(\.0*){0,2}1+$` // A whole part overflows the link's buffer, and its repair is late.
+		}
+		require.Regexp(t, expected, tally.add(s))
 		require.Equal(t, 1, s.pushCount)
 	})
 }

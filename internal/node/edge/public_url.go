@@ -14,10 +14,13 @@ type joinRequest struct {
 	isTLS bool
 	// socket is nil if the system cannot measure the connection.
 	socket httpserver.Socket
+	// isMeasured is true if the viewer times the transfer of the response.
+	isMeasured bool
 }
 
 func newJoinRequest(request *httpserver.Request) *joinRequest {
-	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket}
+	_, isMeasured := findParameter(request.Query, push.MeasureParameter)
+	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket, isMeasured: isMeasured}
 }
 
 // usesTLS reports whether the viewer's own connection has TLS, which a proxy may have terminated.

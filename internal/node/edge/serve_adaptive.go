@@ -98,7 +98,7 @@ func (f *formats) findLowestRendition() media.Track {
 // for the chunks of the lowest rendition gets its parts.
 func (e *exchange) estimateBitrate(formats *formats, track media.Track, now time.Time) float64 {
 	if formats[track] == nil {
-		return partHeaderBitrate
+		return partHeaderBitrate + float64(cmp.Or(formats[media.TrackAudio], &format{}).bitrate)
 	}
 	bitrate := framingRatio * float64(formats.getTotalBitrate(track))
 	if track != formats.findLowestRendition() && e.isStreaming(now) {
@@ -139,11 +139,13 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	if adaptive.controller == nil {
 		adaptive.controller = adaptation.New(elapsed, sample, toRendition(e.track), stream.request.IsJoin || !stream.request.Resume)
 	}
-	decision := adaptive.controller.Update(elapsed, sample, &ladder, adaptation.Video{
+	video := adaptation.Video{
 		Rendition: toRendition(e.track), Bitrate: e.estimateBitrate(formats, e.track, now), Backlog: e.measureVideoBacklog(current, now),
 		Age:           now.Sub(newest.CaptureTime) - (stream.video.cursor.end - newest.Start),
 		SinceKeyframe: stream.video.cursor.end - stream.video.keyframeStart, KeyframeInterval: current.keyframeInterval,
-	})
+	}
+	decision := adaptive.controller.Update(elapsed, sample, &ladder, video)
+	adaptive.controller.TuneSocket(elapsed, adaptive.socket)
 	switch preferred := toTrack(decision.Rendition); {
 	case !adaptive.hasStarted:
 		// A fast path shows itself at once, so the site need not fetch a low rendition for it.
@@ -160,7 +162,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	if adaptive.hasStarted {
 		e.applyMethod(output, current, decision.Method, now)
 	}
-	bitrate := e.estimateBitrate(formats, cmp.Or(e.track, formats.findLowestRendition(), media.TrackAudio), now)
+	bitrate := e.estimateBitrate(formats, e.track, now)
 	// A busy node writes the chunks of a whole interval at once.
 	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
 	e.observeShortfall(current, now)
@@ -286,7 +288,7 @@ func (e *exchange) isWindowFull(output *httpserver.Output) bool {
 func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) bool {
 	adaptive, elapsed := e.push.adaptive, now.Sub(e.startTime)
 	controller := adaptive.controller
-	paddingSize := controller.GetPadding(elapsed, output.Size())
+	paddingSize := controller.GetPadding(output.Size())
 	if output.Write(paddingMessages[:min(len(paddingMessages), paddingSize-paddingSize%push.PaddingSize)]); controller.IsJoining() && paddingSize >= push.PaddingSize {
 		return true // A near viewer may have acknowledged this by the next Poll, which follows at once.
 	}
@@ -296,4 +298,10 @@ func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) 
 		return true
 	}
 	return false
+}
+
+// isAudioLimited reports whether a response without video has filled its window with audio.
+func (e *exchange) isAudioLimited(output *httpserver.Output) bool {
+	adaptive := e.push.adaptive
+	return e.push.isVideoWithheld && adaptive.hasStarted && !adaptive.controller.IsProbing() && e.isWindowFull(output)
 }

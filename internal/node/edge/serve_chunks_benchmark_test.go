@@ -73,3 +73,7 @@ func BenchmarkPollOfAStreamingViewer(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/viewerCount, "ns/viewer")
 }
+
+func (s *idealSocket) RestartCongestionControl() {}
+
+func (s *idealSocket) LimitPacingRate(int) {}

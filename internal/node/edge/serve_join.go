@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -14,6 +15,27 @@ import (
 // sessionTimeout is how long a session request waits for a cold channel. The
 // next heartbeat ends the wait.
 const sessionTimeout = 800 * time.Millisecond
+
+const (
+	// A session that the viewer times has measurementDuration of the top rendition, which exceeds the
+	// jitter of a mobile link. With its header, maxMeasurementBytes fits TCP's initial window.
+	measurementDuration = 40 * time.Millisecond
+	maxMeasurementBytes = 12_500
+)
+
+// findMeasurementSize returns the bytes from which a viewer can choose among tracks, or 0 if it has no choice.
+func findMeasurementSize(tracks []push.Track) int {
+	renditionCount, topBitrate := 0, 0
+	for _, track := range tracks {
+		if track.Name.IsVideo() {
+			renditionCount, topBitrate = renditionCount+1, max(topBitrate, track.Bitrate)
+		}
+	}
+	if renditionCount < 2 {
+		return 0
+	}
+	return min(int(float64(topBitrate)/8*measurementDuration.Seconds()), maxMeasurementBytes)
+}
 
 // selectToken returns the token that URLs in the response carry.
 func (e *exchange) selectToken(current *view) string {
@@ -60,7 +82,14 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 	if current.isLive(now, e.service.limits) {
 		e.describeMedia(&session, current, now)
 	}
-	e.sendJSON(output, session)
+	if e.join.socket != nil {
+		session.RoundTripMicroseconds = e.join.socket.Measure().RoundTrip.Microseconds()
+	}
+	body := encodeJSON(session)
+	if e.join.isMeasured {
+		body = append(body, bytes.Repeat([]byte{'\n'}, max(0, findMeasurementSize(session.Tracks)-len(body)))...)
+	}
+	e.sendBody(output, body, typeJSON, fieldNoStore)
 	output.AddFields(fieldAllowTiming)
 }
 

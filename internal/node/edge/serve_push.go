@@ -144,8 +144,9 @@ func (e *exchange) pollPush(output *httpserver.Output, current *view, denial *fa
 		}
 	}
 	isSettled := stream.settledSerial == polledSerial
-	if !isSettled {
-		e.writeEntries(output, current, now)
+	if !isSettled && !e.writeEntries(output, current, now) {
+		e.service.sampler.wait(output)
+		return
 	}
 	e.writeAudioChunks(output, current, now)
 	isLimited := false
@@ -310,11 +311,15 @@ func (e *exchange) measureBacklog(slot *slot, now time.Time) time.Duration {
 	return min(now.Sub(slot.arrivalTime), now.Sub(e.startTime))
 }
 
-// writeEntries lists entries, so it applies the same age limit as a playlist.
-func (e *exchange) writeEntries(output *httpserver.Output, current *view, now time.Time) {
+// writeEntries lists entries, so it applies the same age limit as a playlist. It reports false if some
+// must wait: on a path that has no room for video, a backlog of audio would overflow the buffer.
+func (e *exchange) writeEntries(output *httpserver.Output, current *view, now time.Time) bool {
 	stream := e.push
 	hasAudio := stream.request.Tracks.Contains(media.TrackAudio)
 	for position := current.searchYounger(stream.nextEntry, e.service.limits.unlist, now); position < len(current.window) && !stream.hasSentLastEntry; position++ {
+		if e.isAudioLimited(output) {
+			return false
+		}
 		slot := current.window[position]
 		if slot.entry.Index != stream.nextEntry {
 			cause := e.explainJump(stream.nextEntry, slot, now)
@@ -332,6 +337,7 @@ func (e *exchange) writeEntries(output *httpserver.Output, current *view, now ti
 		}
 		stream.nextEntry, stream.hasSentLastEntry = slot.entry.Index+1, slot.entry.EndOfShow
 	}
+	return true
 }
 
 // writeAudio writes the audio of slot, or a gap if it is too old to play or is silence that the request does not allow.

@@ -18,6 +18,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+	"github.com/sobel-market/livedge/internal/testbed/virtualtcp"
 )
 
 const (
@@ -33,13 +34,14 @@ type virtualEdge struct {
 	service  *Service
 	accepted chan net.Conn
 	ctx      context.Context
+	url      string
 	channel  *channel
 	// isStreaming is true while the channel gets chunks.
 	isStreaming atomic.Bool
 }
 
 // startVirtualEdge shares the environment of f, which is outside the bubble. The edge runs until ctx ends.
-func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scenario.ChannelGroup, isStreaming bool) *virtualEdge {
+func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scenario.ChannelGroup, path virtualPath) *virtualEdge {
 	model := f.service
 	s := &Service{
 		env: model.env, source: &fakeSource{backfill: map[media.Track]uint64{}}, now: time.Now, limits: model.limits, metrics: model.metrics, admission: model.admission,
@@ -48,14 +50,23 @@ func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scen
 	}
 	s.health.Store(&health{})
 	s.viewerSample.Store(&nodeViewerSample{})
-	v := &virtualEdge{service: s, accepted: make(chan net.Conn), ctx: ctx}
+	v := &virtualEdge{service: s, accepted: make(chan net.Conn), ctx: ctx, url: "http://edge"}
 	v.channel = s.openChannel(&cluster.Channel{ID: testChannel}, time.Now())
-	v.isStreaming.Store(isStreaming)
+	v.isStreaming.Store(path.isStreaming)
 	context.AfterFunc(ctx, v.channel.retire)
 	go runVirtualOrigin(ctx, newVirtualSource(t, group), group, v.channel, &v.isStreaming)
+	var listener net.Listener = v
+	if path.usesKernel {
+		var config net.ListenConfig
+		config.SetMultipathTCP(false)
+		var err error
+		listener, err = config.Listen(ctx, "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		v.url = "http://" + listener.Addr().String()
+	}
 	go func() {
-		options := httpserver.Options{NewExchange: func() httpserver.Exchange { return &exchange{service: s} }, UsesStandardLibrary: true}
-		_ = httpserver.Serve(ctx, options, httpserver.Listener{Listener: v}) // Accept fails when ctx ends.
+		options := httpserver.Options{NewExchange: func() httpserver.Exchange { return &exchange{service: s} }, UsesStandardLibrary: !path.usesKernel}
+		_ = httpserver.Serve(ctx, options, httpserver.Listener{Listener: listener}) // Accept fails when ctx ends.
 	}()
 	return v
 }
@@ -133,36 +144,24 @@ func runVirtualOrigin(ctx context.Context, source *synthetic.Source, group *scen
 	}
 }
 
-// acknowledgement states that the server knows from time on that byteCount bytes have arrived.
-type acknowledgement struct {
-	time      time.Time
-	byteCount int64
-}
-
-// virtualSocket is the server's end of a connection. It has a send buffer, and cumulative
-// acknowledgements that take half a round trip from the viewer's reads.
-type virtualSocket struct {
+// proxiedSocket is the server's end of a connection through the emulator's proxy. It shows
+// the bytes that the link has taken, and emulator.ServerBufferBytes more, with no round trip.
+type proxiedSocket struct {
 	// Conn carries the requests.
 	net.Conn
-	roundTrip time.Duration
-	// hiddenBytes, unless 0, makes the socket show what the emulator's proxy does: the
-	// bytes that the link has taken, and this many more, with no round trip.
-	hiddenBytes int64
 
-	mutex            sync.Mutex // guards the fields below
-	changed          *sync.Cond
-	unsent           []byte
-	state            httpserver.SocketState
-	readBytes        int64
-	acknowledgements []acknowledgement
-	isClosed         bool
+	mutex        sync.Mutex // guards the fields below
+	changed      *sync.Cond
+	unsent       []byte
+	writtenBytes int64
+	isClosed     bool
 }
 
-func (s *virtualSocket) Write(data []byte) (int, error) {
+func (s *proxiedSocket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unsent, s.state.WrittenBytes = append(s.unsent, data...), s.state.WrittenBytes+int64(len(data))
-	for s.changed.Broadcast(); len(s.unsent) > virtualUnsentBytes+int(s.hiddenBytes) && !s.isClosed; {
+	s.unsent, s.writtenBytes = append(s.unsent, data...), s.writtenBytes+int64(len(data))
+	for s.changed.Broadcast(); len(s.unsent) > virtualUnsentBytes+emulator.ServerBufferBytes && !s.isClosed; {
 		s.changed.Wait()
 	}
 	if s.isClosed {
@@ -171,7 +170,7 @@ func (s *virtualSocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *virtualSocket) Close() error {
+func (s *proxiedSocket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
@@ -179,22 +178,20 @@ func (s *virtualSocket) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *virtualSocket) Measure() httpserver.SocketState {
+func (s *proxiedSocket) Measure() httpserver.SocketState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for ; len(s.acknowledgements) > 0 && !s.acknowledgements[0].time.After(time.Now()); s.acknowledgements = s.acknowledgements[1:] {
-		s.state.DeliveredBytes, s.state.RoundTrip = s.acknowledgements[0].byteCount, s.roundTrip
-	}
-	if s.hiddenBytes > 0 {
-		s.state.DeliveredBytes, s.state.RoundTrip = s.state.WrittenBytes-max(0, int64(len(s.unsent))-s.hiddenBytes), 0
-	}
-	return s.state
+	return httpserver.SocketState{WrittenBytes: s.writtenBytes, DeliveredBytes: s.writtenBytes - int64(max(0, len(s.unsent)-emulator.ServerBufferBytes))}
 }
 
-// linkEnd is the end of a virtualSocket that the last mile has.
+func (s *proxiedSocket) RestartCongestionControl() {}
+
+func (s *proxiedSocket) LimitPacingRate(int) {}
+
+// linkEnd is the end of a proxiedSocket that the last mile has.
 type linkEnd struct {
 	net.Conn
-	socket *virtualSocket
+	socket *proxiedSocket
 }
 
 func (e linkEnd) Read(buffer []byte) (int, error) {
@@ -221,39 +218,32 @@ func (e linkEnd) Close() error {
 	return e.Conn.Close()
 }
 
-// viewerEnd acknowledges what the viewer reads.
-type viewerEnd struct {
-	net.Conn
-	socket *virtualSocket
-}
-
-func (e viewerEnd) Read(buffer []byte) (int, error) {
-	size, err := e.Conn.Read(buffer)
-	s := e.socket
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.readBytes += int64(size)
-	s.acknowledgements = append(s.acknowledgements, acknowledgement{time.Now().Add(s.roundTrip / 2), s.readBytes})
-	return size, err
-}
-
 // newDialer returns the way to v through lastMile.
-func (v *virtualEdge) newDialer(lastMile *emulator.LastMile, roundTrip time.Duration, hiddenBytes int64) emulator.DialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		near, far := net.Pipe()
-		socket := &virtualSocket{Conn: far, roundTrip: roundTrip, hiddenBytes: hiddenBytes, state: httpserver.SocketState{RoundTrip: roundTrip}}
-		socket.changed = sync.NewCond(&socket.mutex)
-		conn, err := lastMile.Wrap(func(context.Context, string, string) (net.Conn, error) {
-			select {
-			case v.accepted <- socket:
-				return linkEnd{near, socket}, nil
-			case <-v.ctx.Done():
-				return nil, net.ErrClosed
-			}
-		})(ctx, network, address)
+func (v *virtualEdge) newDialer(lastMile *emulator.LastMile, path virtualPath) emulator.DialFunc {
+	accept := func(near, far net.Conn) (net.Conn, error) {
+		select {
+		case v.accepted <- far:
+			return near, nil
+		case <-v.ctx.Done():
+			return nil, net.ErrClosed
+		}
+	}
+	switch {
+	case path.usesKernel:
+		return lastMile.DialContext
+	case path.isProxied:
+		return lastMile.Wrap(func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			socket := &proxiedSocket{Conn: far}
+			socket.changed = sync.NewCond(&socket.mutex)
+			return accept(linkEnd{near, socket}, socket)
+		})
+	}
+	return func(ctx context.Context, _, _ string) (net.Conn, error) {
+		near, far, err := virtualtcp.Dial(ctx, lastMile)
 		if err != nil {
 			return nil, err
 		}
-		return viewerEnd{conn, socket}, nil
+		return accept(near, far)
 	}
 }

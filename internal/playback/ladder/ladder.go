@@ -49,8 +49,12 @@ const (
 	maxAudioLag     = 700 * time.Millisecond
 	minOwnDuration  = 15 * time.Second
 	maxOwnDuration  = 8 * time.Minute
-	// Below collapseRatio, audio may be only maxCollapseLag late, which exceeds two retransmissions.
-	maxCollapseLag = 350 * time.Millisecond
+	// Below collapseRatio, audio may be only maxCollapseLag late. A retransmission stops the data, and does not make it trickle.
+	maxCollapseLag = 200 * time.Millisecond
+	// An edge that measures over directRatio of the viewer's round trip sees the link, and recovers
+	// from any lesser drop by itself. maxDirectAudioLag covers a proxy that is near the viewer.
+	directRatio       = 0.6
+	maxDirectAudioLag = 1100 * time.Millisecond
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
@@ -61,6 +65,12 @@ const (
 	joinDuration       = 1500 * time.Millisecond
 	joinStepUpDuration = 800 * time.Millisecond
 	joinHeadroom       = 1.25
+	// The transfer of a session selects a first rendition that fits sessionHeadroom times.
+	sessionHeadroom = 1.2
+	// minSessionBytes are two packets.
+	minSessionBytes = 2000
+	// A faster session may have waited as a whole, for the retransmission of its first packet.
+	minSessionDuration = 3 * time.Millisecond
 	// Each switch after the join costs switchCost of a credit that grows with
 	// time up to maxCredit. A step up on a constrained link needs that credit,
 	// and safeHeadroom unless the credit also covers the step back.
@@ -101,7 +111,8 @@ type Ladder struct {
 
 	// edgeAdapts is true if the edge can select the rendition, which it does from delegationTime
 	// on. It has sent more than the link carries since overloadTime, unless that is never.
-	edgeAdapts                                bool
+	// edgeSeesLink is true if no proxy is between them.
+	edgeAdapts, edgeSeesLink                  bool
 	delegationTime, overloadTime, ownDuration time.Duration
 
 	renditions []Rendition
@@ -109,7 +120,7 @@ type Ladder struct {
 	current, requested int
 	throughput         throughputWindow
 
-	hasPlayed bool
+	hasPlayed, isMeasured bool
 	// lastVideo is the last rendition other than AudioOnly.
 	lastVideo int
 	// slowSince is when the current transfer first looked too slow, or never.
@@ -167,6 +178,11 @@ func (l *Ladder) FindReserve(now time.Duration) time.Duration {
 // SetEdgeAdapts records whether the serving edge can select the rendition.
 func (l *Ladder) SetEdgeAdapts(adapts bool) { l.edgeAdapts = adapts }
 
+// ObserveRoundTrips takes the round trip to the serving edge, as the viewer and as the edge have measured it.
+func (l *Ladder) ObserveRoundTrips(atViewer, atEdge time.Duration) {
+	l.edgeSeesLink = float64(atEdge) > directRatio*float64(atViewer)
+}
+
 // IsDelegated reports whether the edge selects the rendition. The caller then requests audio and video
 // in one response, up to Highest, and passes each switch to Follow. The ladder only checks that video keeps up.
 func (l *Ladder) IsDelegated(now time.Duration) bool {
@@ -180,6 +196,16 @@ func (l *Ladder) Highest() (highest int) {
 	}
 	return highest
 }
+
+// ObserveSession records, before SetRenditions, that byteCount bytes of the join's session arrived in duration, after its first packet.
+func (l *Ladder) ObserveSession(byteCount int, duration time.Duration) {
+	if l.isMeasured = byteCount >= minSessionBytes && duration >= minSessionDuration; l.isMeasured {
+		l.throughput.reset(computeRate(byteCount, duration))
+	}
+}
+
+// IsMeasured reports whether the session has shown the first rendition, so that the edge need not.
+func (l *Ladder) IsMeasured() bool { return l.isMeasured }
 
 // SetRenditions replaces the renditions, and leaves the current one if it is unavailable.
 func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
@@ -207,16 +233,33 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	if lowest := l.findLowest(true); l.FollowsEdge && l.current != AudioOnly && l.isDeclared(l.current) && (lowest == AudioOnly || lowest >= l.requested) {
 		return
 	}
-	selected := l.selectRendition(l.throughput.estimate(slowSampleCount), upHeadroom)
-	// An edge corrects a join upward within a round trip, but a first part that is too large blocks a slow link.
-	if selected == AudioOnly || l.IsDelegated(now) && !hadVideo && float64(l.Bandwidth()) < constraintRatio*l.findTopBitrate() {
-		selected = l.Lowest()
-	}
 	if hadVideo {
-		l.switchTo(now, selected)
-	} else {
-		l.current, l.requested, l.lastVideo, l.joinTime, l.creditTime = selected, selected, selected, now, now
+		l.switchTo(now, l.selectVideo(upHeadroom))
+		return
 	}
+	selected := l.selectFirstRendition(now)
+	l.current, l.requested, l.lastVideo, l.joinTime, l.creditTime = selected, selected, selected, now, now
+}
+
+// selectVideo returns the best rendition that the estimate carries with headroom, or else Lowest.
+func (l *Ladder) selectVideo(headroom float64) int {
+	if selected := l.selectRendition(l.throughput.estimate(slowSampleCount), headroom); selected != AudioOnly {
+		return selected
+	}
+	return l.Lowest()
+}
+
+func (l *Ladder) selectFirstRendition(now time.Duration) int {
+	switch lowest := l.Lowest(); {
+	case l.isMeasured && lowest != AudioOnly && float64(l.Bandwidth()) < slowRatio*float64(l.renditions[lowest].Bitrate):
+		l.constrainedTime = now
+		return AudioOnly
+	case l.isMeasured:
+		return l.selectVideo(sessionHeadroom)
+	case l.IsDelegated(now) && float64(l.Bandwidth()) < constraintRatio*l.findTopBitrate():
+		return lowest // An edge corrects a join upward within a round trip, but a first part that is too large blocks a slow link.
+	}
+	return l.selectVideo(upHeadroom)
 }
 
 // Follow records that the edge continues with rendition or AudioOnly, and reports whether the ladder has that rung.
@@ -377,16 +420,8 @@ func (l *Ladder) ObserveProbe(now time.Duration, byteCount int, duration time.Du
 // stepDown leaves the current rendition for the best lower one that bandwidth carries. It
 // returns false while the edge has time to do that.
 func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
-	if l.IsDelegated(now) {
-		if l.overloadTime == never || l.AudioLag < maxAudioLag {
-			l.overloadTime = now
-		}
-		// The edge cannot recall what it has sent into a link that has collapsed.
-		isCollapse := l.AudioLag >= maxCollapseLag && bandwidth < collapseRatio*float64(l.renditions[l.current].Bitrate)
-		if l.constrainedTime = now; now-l.overloadTime < maxEdgeOverload && !isCollapse {
-			return false
-		}
-		l.delegationTime, l.overloadTime, l.ownDuration = now+l.ownDuration, never, min(2*l.ownDuration, maxOwnDuration)
+	if l.IsDelegated(now) && !l.overrideEdge(now, bandwidth) {
+		return false
 	}
 	selected := AudioOnly
 	for index := l.current + 1; index < len(l.renditions); index++ {
@@ -408,6 +443,27 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
 	l.throughput.reset(bandwidth)
 	l.audioThroughput.reset(0)
 	l.switchTo(now, selected)
+	return true
+}
+
+// overrideEdge reports whether the ladder leaves the edge's rendition, whose video arrives at bandwidth. If
+// the edge does not see the link, the ladder also ends the delegation for a while.
+func (l *Ladder) overrideEdge(now time.Duration, bandwidth float64) bool {
+	maxLag := maxAudioLag
+	if l.edgeSeesLink {
+		maxLag = maxDirectAudioLag
+	}
+	if l.constrainedTime = now; l.overloadTime == never || l.AudioLag < maxLag {
+		l.overloadTime = now
+	}
+	// The edge cannot recall what it has sent into a link that has collapsed.
+	isCollapse := l.AudioLag >= maxCollapseLag && bandwidth < collapseRatio*float64(l.renditions[l.current].Bitrate)
+	if now-l.overloadTime < maxEdgeOverload && !isCollapse {
+		return false
+	}
+	if l.overloadTime = never; !isCollapse || !l.edgeSeesLink {
+		l.delegationTime, l.ownDuration = now+l.ownDuration, min(2*l.ownDuration, maxOwnDuration)
+	}
 	return true
 }
 

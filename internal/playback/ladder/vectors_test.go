@@ -73,6 +73,11 @@ func TestLadderVectors(t *testing.T) {
 					result = ladder.ObserveBacklog(now, step.Lag*time.Millisecond, step.Bytes, duration)
 				case "follow":
 					result = ladder.Follow(now, step.Rendition)
+				case "session":
+					ladder.ObserveSession(step.Bytes, duration)
+					result = ladder.IsMeasured()
+				case "round_trips":
+					ladder.ObserveRoundTrips(duration, step.Lag*time.Millisecond)
 				case "start_playout":
 					ladder.StartPlayout()
 				case "start_probe":

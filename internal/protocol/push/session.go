@@ -44,6 +44,8 @@ type Session struct {
 	IsImmediate bool `json:"immediate,omitempty"`
 	// Adapts is true if the edge supports Request.MaxRendition.
 	Adapts bool `json:"adapts,omitempty"`
+	// RoundTripMicroseconds is that of the edge's end of the connection, or 0 if it is unknown. It is below the viewer's behind a proxy.
+	RoundTripMicroseconds int64 `json:"round_trip_us,omitempty"`
 	ReportSchedule
 	// Position is nil, and Tracks is empty, while the edge has no live media.
 	Position *Position `json:"position"`
@@ -101,3 +103,6 @@ type Track struct {
 	// Available is false while the site cannot deliver the track.
 	Available bool `json:"available"`
 }
+
+// MeasureParameter, on a session request, asks for a body that is long enough to measure the path by its transfer.
+const MeasureParameter = "measure"

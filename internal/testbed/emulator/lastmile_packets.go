@@ -68,6 +68,13 @@ func (r *lastMileRouter) readPackets(device io.ReadWriter) {
 	}
 }
 
+// NewFlows returns the two directions of one connection's packets.
+func (m *LastMile) NewFlows() (uplink, downlink *Flow) {
+	up, down := m.getRoutes()
+	up.counter, down.counter = new(atomic.Int64), new(atomic.Int64)
+	return newFlow(up), newFlow(down)
+}
+
 // dialPackets connects to a port of 127.0.0.1 with the kernel's TCP, whose packets pass through the link.
 func (m *LastMile) dialPackets(ctx context.Context, address string) (net.Conn, error) {
 	router, err := loadLastMileRouter()
@@ -78,10 +85,9 @@ func (m *LastMile) dialPackets(ctx context.Context, address string) (net.Conn, e
 	if err != nil {
 		return nil, fmt.Errorf("address %q in packet mode: %w", address, err)
 	}
-	uplink, downlink := m.getRoutes()
-	uplink.counter, downlink.counter = new(atomic.Int64), new(atomic.Int64)
+	uplink, downlink := m.NewFlows()
 	dialer := net.Dialer{Control: bindLoopback(func(port uint16) {
-		router.connections.Store(portPair{port, server.Port()}, &packetConnection{flows: [2]*Flow{newFlow(uplink), newFlow(downlink)}})
+		router.connections.Store(portPair{port, server.Port()}, &packetConnection{flows: [2]*Flow{uplink, downlink}})
 	})}
 	return dialer.DialContext(ctx, "tcp4", netip.AddrPortFrom(router.gateway, server.Port()).String())
 }
