@@ -36,6 +36,23 @@ func TestViewerFollowsTheEdgeInOneResponse(t *testing.T) {
 	})
 }
 
+// An open-ended gap ends at any later part, which an overlapping response may deliver.
+func TestViewerReportsTheVideoThatItMissedOnAudioOnly(t *testing.T) {
+	testAdaptation(t, func(t *testing.T, v *viewing, edge *mockEdge) {
+		v.play(3 * time.Second)
+		for _, track := range []media.Track{media.TrackAudio, media.VideoTrack(2)} {
+			edge.nextTrack.Store(uint32(track))
+			time.Sleep(3 * time.Second)
+		}
+		v.finish(0)
+		for position, index := range v.videoIndexes[1:] {
+			previous := v.videoIndexes[position]
+			isReported := slices.ContainsFunc(v.gaps, func(gap client.ViewerGap) bool { return gap.From <= previous+1 && gap.To == index-1 })
+			assert.True(t, index <= previous+1 || isReported, "video part %d follows %d, with the gaps %v", index, previous, v.gaps)
+		}
+	})
+}
+
 func TestViewerStepsDownByItselfBehindAProxy(t *testing.T) {
 	for mbps, expected := range map[float64]client.Rung{1.6: 1, 0.8: 2, 0.2: client.RungAudioOnly} {
 		testAdaptation(t, func(t *testing.T, v *viewing, _ *mockEdge) {

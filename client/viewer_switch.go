@@ -153,6 +153,10 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message p
 	if previous != noVideo && stream.hasVideoPart && (track == noVideo || message.Index > next) {
 		v.reportGap(ViewerGap{Track: previous, From: next, To: math.MaxUint64, Cause: ViewerGapLadderStep, FromEdge: true})
 	}
+	if previous == noVideo && stream.hasVideoPart && message.Index > v.nextVideo {
+		// Another stream may have delivered parts since the open-ended gap began.
+		v.reportGap(ViewerGap{Track: track, From: v.nextVideo, To: message.Index - 1, Cause: ViewerGapLadderStep, FromEdge: true})
+	}
 	if isFollowed && stream.hasVideoPart && !v.buffer.HasStarted() {
 		v.restartJoin()
 		v.buffer.StartTime, stream.isVideoLive, stream.hasJoinSwitch = 0, false, true

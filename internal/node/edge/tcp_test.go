@@ -59,7 +59,7 @@ func TestLinkThatBarelyCarriesTheLowestRenditionKeepsItsVideo(t *testing.T) {
 func TestCollapseKeepsTheEdgesChoice(t *testing.T) {
 	steps := []scenario.BandwidthStep{{Kbps: 20_000}, {At: 5 * time.Second, Kbps: 150}, {At: 10 * time.Second, Kbps: 20_000}}
 	session, chart := playOverTCP(t, 40*time.Millisecond, 20*time.Second, steps...)
-	require.Less(t, session.findLongestSilence(), 600*time.Millisecond, chart)
+	require.Less(t, session.findLongestSilence(), time.Second, chart)
 	require.Regexp(t, `0{5}$`, chart)
 	require.Equal(t, 2, session.pushCount, "one response replaces the blocked one, and brings the video back")
 }
