@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	mobileShare  = flag.Float64("mobile-share", 0.006, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
+	mobileShare  = flag.Float64("mobile-share", 0.012, "share of the viewers of scenarios/mobile-viewers.yaml to simulate")
 	mobileCharts = flag.Bool("mobile-charts", false, `print each session's samples: a rendition, "." for no video, "H" for hold, "L" for late`)
 )
 
