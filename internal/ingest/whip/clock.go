@@ -10,8 +10,9 @@ import (
 const (
 	// initialTime is the session's first decode time. It keeps the times of tracks with earlier captures positive.
 	initialTime = time.Minute
-	// slewDivisor limits a correction to that fraction of the track's progress, so decode times keep rising.
-	slewDivisor = 10
+	// A correction is at most half of the track's progress, so decode times keep rising. It is a
+	// tenth of it once the error is small, so that the jitter of the reports does not show.
+	fastSlewDivisor, slewDivisor = 2, 10
 	// minAudioPause exceeds the jitter between audio and video, which share one transport.
 	minAudioPause = 200 * time.Millisecond
 	// maxReportDrift exceeds the drift and the jitter between two sender reports.
@@ -111,8 +112,11 @@ func (c *trackClock) convert(timestamp uint32, arrivedAt time.Time) time.Duratio
 	case !c.hasStarted:
 		c.offset, c.hasStarted = initialTime+arrivedAt.Sub(session.startedAt)-rtpTime, true
 	case c != session.reference && c.hasReport && session.hasWallOffset:
-		limit := max(progress, 0) / slewDivisor
-		c.offset += min(max(c.wallOffset-session.wallOffset-c.offset, -limit), limit)
+		correction, limit := c.wallOffset-session.wallOffset-c.offset, max(progress, 0)/slewDivisor
+		if correction.Abs() > maxReportDrift {
+			limit = max(progress, 0) / fastSlewDivisor
+		}
+		c.offset += min(max(correction, -limit), limit)
 	}
 	session.lead = max(session.lead, rtpTime+c.offset)
 	decodeTime := rtpTime + c.offset

@@ -200,3 +200,20 @@ func TestVideoThatStartsLateIsAlignedByItsEarlierReport(t *testing.T) {
 	video.addSenderReport(4_000_000_000<<32, 500)
 	require.Equal(t, audioTime, video.convert(500, testStart.Add(2*time.Second)))
 }
+
+func TestVideoThatStartsLateIsAlignedSoonAfterItsFirstReport(t *testing.T) {
+	const startDelay, frameDuration = 2 * time.Second, 40 * time.Millisecond
+	var clock sessionClock
+	video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
+	start := audio.convert(0, testStart)
+	previousTime := video.convert(0, testStart.Add(startDelay))
+	audio.addSenderReport(4_000_000_000<<32, 0)
+	video.addSenderReport(4_000_000_000<<32, 0)
+	for elapsed := frameDuration; elapsed < 10*time.Second; elapsed += frameDuration {
+		videoTime := video.convert(uint32(elapsed.Milliseconds()*90), testStart.Add(max(elapsed, startDelay)))
+		require.Greater(t, videoTime, previousTime)
+		if previousTime = videoTime; elapsed > 2*startDelay+time.Second {
+			require.Equal(t, start+elapsed, videoTime)
+		}
+	}
+}
