@@ -193,12 +193,12 @@ export class Player {
       state,
       rung: state === "playing" ? (trackName ?? "audio-only") : "hold",
       degraded: viewer?.degraded ?? false,
-      hasVideo: (viewer?.declaredVideo ?? 0) !== 0,
+      hasVideo: (viewer?.tracks.declaredVideo ?? 0) !== 0,
       isHostSilent: playout?.isHostSilent ?? false,
       delay: programTime && this.#clock.measureAge(performance.now(), programTime),
       targetDelay: playout?.pacer.target,
       programTime,
-      bitrate: viewer?.tracks.find(({ name }) => name === (trackName ?? "audio"))?.bitrate ?? 0,
+      bitrate: viewer?.tracks.described.find(({ name }) => name === (trackName ?? "audio"))?.bitrate ?? 0,
       bandwidth: viewer?.ladder.bandwidth ?? 0,
       edgeUrl: viewer?.router.edge.url,
       protocol: viewer?.protocol,
@@ -293,8 +293,8 @@ export class Player {
 
   #closeSession(): void {
     if (this.#viewer) {
-      const { ladder, router, nextAudio } = this.#viewer;
-      [this.#bandwidth, this.#resumeIndex] = [ladder.bandwidth, nextAudio];
+      const { ladder, router, audio } = this.#viewer;
+      [this.#bandwidth, this.#resumeIndex] = [ladder.bandwidth, audio.nextIndex];
       const urls = [router.edge.url, ...this.#options.edgeUrls, ...router.alternates.map(({ url }) => url)];
       this.#edgeUrls = [...new Set(urls.map((url) => url.replace(/\/$/, "")))];
     }

@@ -1,10 +1,12 @@
 // Decides which streams are open at which edges. client/viewer_{route,hedge,stream}.go
 // follow the same rules and explain each timeout. Times are in ms.
+import type { AudioReceiver } from "./audio-receiver.js";
 import { fetchUncached, markConnectionBlocked } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
 import type { Edge } from "./protocol.js";
 import type { EdgeState, Stream } from "./stream.js";
+import type { VideoReceiver } from "./video-receiver.js";
 
 export const ANSWER_TIMEOUT = 1500;
 export const OUTAGE_TIMEOUT = 2000;
@@ -26,24 +28,13 @@ export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo" | "isW
 
 /** What the router reads from, and asks of, the viewer. */
 export interface RouterHost {
-  readonly nextAudio: number;
-  /** The position on the timeline that the audio of a stream must have reached before it is the only one. */
-  readonly timelyAudioEnd: number;
-  readonly nextVideo: number;
-  readonly videoTrack: number;
-  /** When the last part of videoTrack arrived that was not a fallback. */
-  readonly videoTime: number;
-  /** When the last audio part arrived that was not late at a degraded edge. */
-  readonly timelyAudioTime: number;
-  /** The audio that could still play when the last arrived. */
-  readonly bufferedAudio: number;
+  readonly audio: Readonly<Pick<AudioReceiver, "nextIndex" | "timelyEnd" | "timelyTime" | "buffered">>;
+  readonly video: Readonly<Pick<VideoReceiver, "nextIndex" | "track" | "time" | "selectInterimTrack">>;
   readonly hasLiveChunks: boolean;
   readonly hasHeartbeats: boolean;
   /** When any response last delivered bytes. */
   readonly readTime: number;
   readonly ladder: Pick<Ladder, "isConstrained">;
-  /** Returns the track that a join plays until a distant keyframe of video, or 0. */
-  selectInterimVideo(now: number, video: number): number;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
   /** Cancels the requests that belong to no stream. */
   cancelBackgroundRequests(): void;
@@ -145,19 +136,19 @@ export class Router {
       const isReusable = (stream: Stream) =>
         stream.role === "retired" &&
         !this.#movedStreams.has(stream) &&
-        stream.video === host.videoTrack &&
+        stream.video === host.video.track &&
         now - stream.meter.readTime < SILENCE_TIMEOUT / 2;
       const candidates = this.streams.filter((stream) => carries(stream, tracks));
       let stream = candidates.find(({ role }) => role === "active") ?? candidates.find(isReusable);
       if (!stream && now < this.#retryTime) continue;
       // A stream that is retired from the start ends at the first keyframe of the required one.
-      const interimVideo = stream || tracks.hasAudio ? 0 : host.selectInterimVideo(now, tracks.video);
+      const interimVideo = stream || tracks.hasAudio ? 0 : host.video.selectInterimTrack(now, tracks.video);
       if (interimVideo)
         this.#open(now, this.edge, { hasAudio: false, video: interimVideo, maxVideo: 0 }, "retired").isInterim = true;
       stream ??= this.#open(now, this.edge, tracks, "active");
       stream.role = "active";
-      hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.nextAudio && stream.audioEnd >= host.timelyAudioEnd;
-      hasVideo ||= tracks.video > 0 && tracks.video === host.videoTrack && stream.nextVideo >= host.nextVideo;
+      hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.audio.nextIndex && stream.audioEnd >= host.audio.timelyEnd;
+      hasVideo ||= tracks.video > 0 && tracks.video === host.video.track && stream.nextVideo >= host.video.nextIndex;
     }
     this.closeStreams((stream) => {
       const overlaps =
@@ -168,8 +159,10 @@ export class Router {
       const isReplaced = !overlaps && (hasAudio || !stream.hasAudio) && (hasVideo || !stream.video);
       // The replacement of the playing rendition waits for a keyframe, which may be any time away.
       const awaitsKeyframe =
-        stream.video > 0 && stream.video === host.videoTrack && required.some(({ video }) => video > 0 && video !== stream.video);
-      const since = awaitsKeyframe ? Math.max(stream.roleTime, host.videoTime) : stream.roleTime;
+        stream.video > 0 &&
+        stream.video === host.video.track &&
+        required.some(({ video }) => video > 0 && video !== stream.video);
+      const since = awaitsKeyframe ? Math.max(stream.roleTime, host.video.time) : stream.roleTime;
       return stream.role === "retired" && (isReplaced || now - since > MAX_RETIRED_DURATION);
     });
   }
@@ -197,8 +190,8 @@ export class Router {
     );
     if (!audio) return;
     const target = this.#hedger.selectTarget(now, {
-      missing: now - host.timelyAudioTime,
-      buffered: host.bufferedAudio,
+      missing: now - host.audio.timelyTime,
+      buffered: host.audio.buffered,
       silence: audioSilence,
       edgeSilence: now - Math.max(...active.map(({ meter }) => meter.readTime)),
       linkSilence: now - host.readTime,
@@ -217,7 +210,7 @@ export class Router {
   /** Takes note of an audio span. isFirstCopy is false if another stream has delivered it already. A late span ends no fault. */
   observeAudio(now: number, stream: Stream, isFirstCopy: boolean, isLate: boolean): void {
     if (isFirstCopy && !isLate) this.#hedger.observeAudio(now);
-    if (stream.role === "active" && stream.nextAudio >= this.host.nextAudio) {
+    if (stream.role === "active" && stream.nextAudio >= this.host.audio.nextIndex) {
       this.#failureCount = 0;
       if (!isLate) this.closeStreams(({ role }) => role === "hedge");
     }

@@ -8,6 +8,10 @@ import type { AudioSpan, Span } from "./span.js";
 /** Caps each wait for bytes in a transfer's duration. A longer wait is a retransmission or an outage. */
 const MAX_READ_GAP = 120;
 
+/** The wait before a part or a chunk that shows that it is not part of a backlog. */
+export const MIN_LIVE_IDLE = 30;
+export const MIN_LIVE_CHUNK_IDLE = 5;
+
 export const NO_TRANSFER: Transfer = { byteCount: 0, duration: 0 };
 
 export function addTransfers(first: Transfer, second: Transfer): Transfer {
@@ -177,7 +181,7 @@ export interface Stream {
   wasAhead?: boolean;
   /** True once the edge has asked the viewer to continue at another node behind the same URL. */
   hasPendingMove?: boolean;
-  /** True if the stream carries the result of RouterHost.selectInterimVideo. */
+  /** True if the stream carries the result of VideoReceiver.selectInterimTrack. */
   isInterim?: boolean;
   /** One more than the last index of each kind on this stream, or 0. */
   nextAudio: number;

@@ -60,13 +60,13 @@ for (const { name, spread, edge_urls, steps } of joinerVectors) {
 test("a retired rendition that still plays stays open until a distant keyframe of its successor", () => {
   const edge = { url: "http://a", site: "a" };
   const host = {
-    ...{ nextAudio: 0, nextVideo: 1, videoTrack: 3, videoTime: 0, timelyAudioTime: 0, hasHeartbeats: true, readTime: 0 },
-    timelyAudioEnd: 0,
+    audio: { nextIndex: 0, timelyEnd: 0, timelyTime: 0, buffered: 0 },
+    video: { nextIndex: 1, track: 3, time: 0, selectInterimTrack: () => 0 },
+    hasHeartbeats: true,
+    readTime: 0,
     hasLiveChunks: false,
-    bufferedAudio: 0,
     ladder: { isConstrained: () => false },
     cancelBackgroundRequests: () => {},
-    selectInterimVideo: () => 0,
     openStream: (roleTime: number, _: unknown, tracks: StreamTracks) =>
       ({ ...tracks, edge, roleTime, nextVideo: 0, meter: { readTime: 0 }, controller: new AbortController() }) as Stream,
   };
@@ -77,7 +77,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   };
   requireVideo(0, 3);
   requireVideo(0, 4);
-  host.videoTime = 8000;
+  host.video.time = 8000;
   assert.deepEqual(requireVideo(8000, 4), [3, 4]);
   // Heartbeats and slates are no video.
   for (const { meter } of router.streams) meter.readTime = 14_000;

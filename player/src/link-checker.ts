@@ -1,0 +1,59 @@
+// Tests a silent connection, and a link that carries only audio, with requests of its own. Times are in ms.
+import { ConnectionCheck, hasSecondConnection } from "./connection.js";
+import { SILENCE_TIMEOUT } from "./failover.js";
+import { probeLink } from "./probe.js";
+import { formatChannelUrl } from "./protocol.js";
+import { ANSWER_TIMEOUT } from "./router.js";
+import { NO_TRANSFER, StatusError } from "./stream.js";
+import type { Viewer, ViewerOptions } from "./viewer.js";
+
+/** With TLS a probe costs a handshake, or else its rest arrives before the audio. This lets the audio catch up. */
+const FAILED_PROBE_INTERVAL = 3000;
+
+export class LinkChecker {
+  /** No probe starts before this time. */
+  #probeTime = 0;
+  /** The latest check during the current silence of all responses, which started at readTime. */
+  #silence: { check: ConnectionCheck; readTime: number } | undefined;
+
+  constructor(
+    readonly viewer: Viewer,
+    readonly options: ViewerOptions,
+  ) {}
+
+  /** Ends the check that is running, if any. */
+  finishCheck(result: "cancelled" | "timed_out"): void {
+    this.#silence?.check.finish(result);
+  }
+
+  /** Leaves the connection to the serving edge if nothing arrives over it, and the page's other connection works. */
+  checkConnection(now: number): void {
+    const [{ url }, { readTime }, { source }] = [this.viewer.router.edge, this.viewer, this.options];
+    if (this.#silence?.readTime !== readTime) this.#silence?.check.finish("cancelled");
+    else if (this.#silence.check.result !== "timed_out") return;
+    // On a constrained link, a request would prevent the router's reset, and a handshake would delay audio.
+    const timeout = this.viewer.ladder.isConstrained(now) ? ANSWER_TIMEOUT : SILENCE_TIMEOUT;
+    if (readTime === 0 || now - readTime < timeout || !hasSecondConnection(url)) return;
+    const sessionUrl = `${formatChannelUrl(url, source.channel, source.token)}session?from=${this.viewer.audio.nextIndex}`;
+    const check = new ConnectionCheck(sessionUrl, source.clock.roundTrip, () => this.viewer.router.abandonConnection(url));
+    this.#silence = { check, readTime };
+  }
+
+  /** Starts a probe if the ladder asks for one. */
+  startProbe(now: number): void {
+    if (now - this.viewer.audio.time < SILENCE_TIMEOUT / 2 && now >= this.#probeTime && this.viewer.ladder.startProbe(now))
+      this.#probeLink(this.viewer.router.edge.url);
+  }
+
+  /** Measures the transfer of a recent part of the lowest rendition. The newest may still be on its way to the site. */
+  async #probeLink(edgeUrl: string): Promise<void> {
+    const { source } = this.options;
+    const url = `${formatChannelUrl(edgeUrl, source.channel, source.token)}v${this.viewer.ladder.lowest}/${this.viewer.audio.nextIndex - 2}.m4s`;
+    const transfer = await probeLink(source, url, this.viewer).catch((error) => {
+      if (url.startsWith("https:") && !(error instanceof StatusError))
+        this.#probeTime = performance.now() + FAILED_PROBE_INTERVAL;
+      return NO_TRANSFER;
+    });
+    this.viewer.ladder.observeProbe(performance.now(), transfer);
+  }
+}
