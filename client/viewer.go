@@ -79,7 +79,7 @@ type Viewer struct {
 	reportedEdge string
 	// isInOutage withholds video from an outage of the last mile until audio plays again.
 	isInOutage bool
-	// The origin has announced a handover that ends by handoverEnd.
+	// The origin or the edge has announced a handover that ends by handoverEnd.
 	handoverEnd time.Duration
 	// audioDrift is the error that DisableAudioClock has accumulated.
 	audioDrift time.Duration

@@ -293,6 +293,30 @@ func TestViewerCoversAnAnnouncedHandover(t *testing.T) {
 	}
 }
 
+func TestViewerWhoJoinsJustBeforeAHandoverDoesNotStall(t *testing.T) {
+	testChunks(t, func(t *testing.T, v *viewing) {
+		edge := v.show.edges["a"]
+		last := edge.findNewestIndex() + 3
+		v.show.handoverIndexes = [2]uint64{last - 10, last + 1}
+		v.play(0)
+		time.Sleep(time.Until(v.show.findArrival(last)) + time.Millisecond)
+		edge.suspension.Store(&[2]time.Time{time.Now(), time.Now().Add(400 * time.Millisecond)})
+		v.finish(3 * time.Second)
+		assertGapAtMost(t, 0, v.audio)
+	})
+}
+
+func TestViewerMovesToAnEdgeThatPausesAfterTheOverlap(t *testing.T) {
+	testChunks(t, func(t *testing.T, v *viewing) {
+		v.play(5 * time.Second)
+		v.show.edges["a"].isDraining.Store(true)
+		time.Sleep(1500 * time.Millisecond)
+		v.show.edges["b"].suspension.Store(&[2]time.Time{time.Now(), time.Now().Add(300 * time.Millisecond)})
+		v.finish(3 * time.Second)
+		assertGapAtMost(t, 0, v.audio)
+	})
+}
+
 func TestViewerWithOnlyOnPartReceivesEveryPartWhole(t *testing.T) {
 	testChunks(t, func(t *testing.T, v *viewing) {
 		var err error

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/playback/failover"
+	"github.com/sobel-market/livedge/internal/playback/ladder"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
@@ -157,6 +158,10 @@ func (v *Viewer) handleEdgeFailure(now time.Duration, edge push.Edge) {
 
 // handleMove leaves the edge of stream for the one that move names, or else for an alternate.
 func (v *Viewer) handleMove(stream *viewerStream, move push.Move) {
+	if stream.role == roleActive {
+		// The next edge may pause while it fetches the channels of all the viewers who move.
+		v.handoverEnd = v.readClock() + ladder.HandoverMemory
+	}
 	switch {
 	case isHedge(stream):
 		v.streams.close(func(other *viewerStream) bool { return other == stream })

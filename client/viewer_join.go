@@ -32,6 +32,9 @@ func (r *requester) join(ctx context.Context, edgeURLs []string, acceptsSteering
 	for {
 		edgeURL, requested := joiner.EdgeURL(), time.Now()
 		target := r.channelPath + "session?" + formatTLSQuery(edgeURL) + push.MeasureParameter + "=1&"
+		if !waitTime.IsZero() {
+			target += push.WaitParameter + "=1&"
+		}
 		if acceptsSteering {
 			target += "steer=1"
 		}

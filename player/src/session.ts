@@ -102,6 +102,7 @@ export async function joinChannel(
   onWaiting: (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => void,
 ): Promise<LiveSession> {
   const joiner = new Joiner(edgeUrls);
+  let waitQuery = "";
   for (let attemptCount = 0; ; attemptCount++) {
     const requested = performance.now();
     const attempt: Attempt = { outcome: "failed", duration: 0 };
@@ -109,7 +110,8 @@ export async function joinChannel(
     let session: Session | undefined;
     let rejection: StatusError | undefined;
     try {
-      session = await fetchSession(source, joiner.edgeUrl, query);
+      session = await fetchSession(source, joiner.edgeUrl, waitQuery + query);
+      if (!session.position) waitQuery = "wait=1&";
       const { site } = session.edge;
       const elsewhere = session.alternates?.find((edge) => edge.site !== site);
       [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", elsewhere?.url];

@@ -69,7 +69,7 @@ export class Viewer implements RouterHost {
   readonly #options: ViewerOptions;
   readonly #linkChecker: LinkChecker;
   #listed: PlaylistPosition;
-  /** The origin has announced a handover that ends by this time. */
+  /** The origin or the edge has announced a handover that ends by this time. */
   #handoverEnd = 0;
   /** When any edge last sent its state. */
   #stateTime = 0;
@@ -277,7 +277,11 @@ export class Viewer implements RouterHost {
       onVideo: (span, transfer) => this.video.receive(performance.now(), stream, span, transfer),
       onVideoGap: (to) => this.video.observeGap(performance.now(), stream, to),
       onSwitch: (video, index) => this.video.followSwitch(performance.now(), stream, video, index),
-      onMove: (url, site = "") => this.router.handleMove(stream, { url, site }),
+      onMove: (url, site = "") => {
+        // The next edge may pause while it fetches the channels of all the viewers who move.
+        if (stream.role === "active") this.#handoverEnd = performance.now() + HANDOVER_MEMORY;
+        this.router.handleMove(stream, { url, site });
+      },
     };
   }
 

@@ -70,6 +70,19 @@ func TestSession(t *testing.T) {
 	}, session.Alternates)
 }
 
+func TestSessionWaitsForAShowOnRequest(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(8)
+	f.advanceClock(6 * time.Second)
+	var session push.Session
+	require.NoError(t, json.Unmarshal([]byte(f.get("session").body), &session))
+	require.Nil(t, session.Position)
+	results := f.startGet("session?wait=1")
+	f.putParts(30)
+	require.NoError(t, json.Unmarshal([]byte((<-results).body), &session))
+	require.NotNil(t, session.Position)
+}
+
 // reportLag gives the node enough samples of lag to count it.
 func (f *fixture) reportLag(lag time.Duration) {
 	for range 5 {

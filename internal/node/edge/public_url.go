@@ -16,11 +16,14 @@ type joinRequest struct {
 	socket httpserver.Socket
 	// isMeasured is true if the viewer times the transfer of the response.
 	isMeasured bool
+	// awaitsShow is true if the viewer knows that no show was live a moment ago.
+	awaitsShow bool
 }
 
 func newJoinRequest(request *httpserver.Request) *joinRequest {
 	_, isMeasured := findParameter(request.Query, push.MeasureParameter)
-	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket, isMeasured: isMeasured}
+	_, awaitsShow := findParameter(request.Query, push.WaitParameter)
+	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket, isMeasured: isMeasured, awaitsShow: awaitsShow}
 }
 
 // usesTLS reports whether the viewer's own connection has TLS, which a proxy may have terminated.

@@ -12,7 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-// sessionTimeout is how long a session request waits for a cold channel. The
+// sessionTimeout is how long a session request waits for a cold channel or a show. The
 // next heartbeat ends the wait.
 const sessionTimeout = 800 * time.Millisecond
 
@@ -61,7 +61,7 @@ func (f *formats) listTracks() []media.Track {
 
 func (e *exchange) pollSession(output *httpserver.Output, current *view, now time.Time) {
 	e.channel.requireShowCheck(current, now.Add(-idleCheckInterval), now)
-	if !current.isWarm && now.Sub(e.startTime) < sessionTimeout {
+	if (!current.isWarm || e.join.awaitsShow && !current.isLive(now, e.service.limits)) && now.Sub(e.startTime) < sessionTimeout {
 		output.Wait(&e.channel.signal, httpserver.Topic(media.TrackIndex))
 		return
 	}

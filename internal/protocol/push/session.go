@@ -106,3 +106,6 @@ type Track struct {
 
 // MeasureParameter, on a session request, asks for a body that is long enough to measure the path by its transfer.
 const MeasureParameter = "measure"
+
+// WaitParameter, on a session request, makes the edge wait for a show as long as for a cold channel.
+const WaitParameter = "wait"
