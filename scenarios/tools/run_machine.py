@@ -145,7 +145,7 @@ def sample_series(nodes: list[dict], start_time: int, duration: int, interval: i
                 continue
             lines = read_admin(node, "/metrics", 0.3).decode().splitlines()
             silent_names = silent_names - {node["name"]} if lines else silent_names | {node["name"]}
-            for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(("livedge_", "process_")) and "_bucket" not in line):
+            for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(("livedge_", "process_", "go_gc_duration_seconds_count", "go_sched_gomaxprocs")) and "_bucket" not in line):
                 values[node["name"] + "." + name.removeprefix("livedge_").replace('"', "")] = float(value)
         for name, value in values.items():
             if latest.get(name, 0) != value:

@@ -6,10 +6,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/network/transport/link"
 	"github.com/sobel-market/livedge/internal/system/udpoffload"
 )
+
+// lateReadDelay is the wait in the socket from which a read counts as late.
+const lateReadDelay = 50 * time.Millisecond
 
 // batch holds datagrams between the link and the socket. Each is the route's
 // header, the connection's ID, what the link has appended, and room for the tag.
@@ -87,6 +91,10 @@ func (t *Transport) readDatagrams(source *socket) {
 			return
 		}
 		source.busySince.Store(int64(t.clock.Monotonic()))
+		readDelay := source.reader.MeasureWait()
+		if readDelay > lateReadDelay {
+			t.metrics.lateReads.Inc()
+		}
 		for len(received) >= idBytes {
 			// The kernel may coalesce the datagrams of several connections.
 			end := min(segmentSize, len(received))
@@ -94,7 +102,7 @@ func (t *Transport) readDatagrams(source *socket) {
 				end = min(end+segmentSize, len(received))
 			}
 			if found, isKnown := t.connections.Load(binary.BigEndian.Uint32(received)); isKnown {
-				deliveries = found.(*connection).receive(received[:end], segmentSize, deliveries)
+				deliveries = found.(*connection).receive(received[:end], segmentSize, readDelay, deliveries)
 			} else {
 				t.metrics.rejectedDatagrams.Inc()
 			}
@@ -105,7 +113,7 @@ func (t *Transport) readDatagrams(source *socket) {
 }
 
 // receive decrypts datagrams, applies them and runs the handlers. deliveries is empty, and returned for reuse.
-func (c *connection) receive(datagrams []byte, segmentSize int, deliveries []link.Delivery) []link.Delivery {
+func (c *connection) receive(datagrams []byte, segmentSize int, readDelay time.Duration, deliveries []link.Delivery) []link.Delivery {
 	p, t := c.peer, c.peer.transport
 	p.deliveryMutex.Lock()
 	defer p.deliveryMutex.Unlock()
@@ -119,6 +127,7 @@ func (c *connection) receive(datagrams []byte, segmentSize int, deliveries []lin
 	}
 	p.mutex.Lock()
 	now := t.clock.Monotonic()
+	p.link.SetReadDelay(readDelay)
 	if p.connection == c && t.isUndoneByRestore(&c.remote) {
 		p.disconnect()
 	}

@@ -15,6 +15,7 @@ type metrics struct {
 	connections       prometheus.Gauge
 	rejectedDatagrams prometheus.Counter
 	refusals          prometheus.Counter
+	lateReads         prometheus.Counter
 
 	mutex sync.Mutex // guards totals; acquired after a peer's mutex
 	// totals are the links' counters up to the last call of collect for each.
@@ -38,6 +39,7 @@ func newMetrics(t *Transport, registerer prometheus.Registerer) *metrics {
 		drops:             factory.NewCounterVec(prometheus.CounterOpts{Name: "livedge_link_dropped_messages_total", Help: "Messages that a link gave up on."}, []string{"class", "reason"}),
 		connections:       factory.NewGauge(prometheus.GaugeOpts{Name: "livedge_link_connections", Help: "Open connections to and from peers."}),
 		rejectedDatagrams: factory.NewCounter(prometheus.CounterOpts{Name: "livedge_link_rejected_datagrams_total", Help: "Datagrams of an unknown connection, or that failed authentication."}),
+		lateReads:         factory.NewCounter(prometheus.CounterOpts{Name: "livedge_link_late_reads_total", Help: "Reads of datagrams that had waited in the socket for over 50 ms."}),
 		refusals:          factory.NewCounter(prometheus.CounterOpts{Name: "livedge_link_refused_messages_total", Help: "Calls and messages from a node that is not a member or lacks the role."}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_link_lag_seconds", Help: "How late this node's goroutines run, as its peers are told."},

@@ -32,6 +32,9 @@ func openSockets(address string, logger *slog.Logger) (sockets []*socket, err er
 			sockets = append(sockets, opened)
 			opened.reader, err = udpoffload.NewReader(opened.UDPConn)
 		}
+		if err == nil {
+			err = opened.reader.EnableTimestamps()
+		}
 		if err != nil {
 			closeSockets(sockets)
 			return nil, fmt.Errorf("open the UDP socket of the peer port: %w", err)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // The kernel's limits for one call.
@@ -36,6 +37,17 @@ func (r *Reader) ReadBatch() (batch []byte, segmentSize int, err error) {
 		return nil, 0, err
 	}
 	return r.buffer[:size], cmp.Or(segmentSize, size, 1), nil
+}
+
+// EnableTimestamps makes the kernel note when datagrams arrive, on Linux.
+func (r *Reader) EnableTimestamps() error { return r.receiver.enableTimestamps() }
+
+// MeasureWait returns the time since the last batch arrived, or 0 without timestamps. A step of the wall clock distorts it.
+func (r *Reader) MeasureWait() time.Duration {
+	if r.receiver.arrivalTime.IsZero() {
+		return 0
+	}
+	return time.Since(r.receiver.arrivalTime)
 }
 
 // WriteBatch sends batch as datagrams of segmentSize bytes, of which the last may be shorter.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,10 +19,10 @@ import (
 type message struct {
 	header unix.Msghdr
 	vector unix.Iovec
-	// control is a control message with the segment size.
+	// control is a control message with the segment size. A received one may follow one with the arrival time.
 	control struct {
 		unix.Cmsghdr
-		data [8]byte
+		data [48]byte
 	}
 	// address is a sockaddr_in or a sockaddr_in6.
 	address [unix.SizeofSockaddrInet6]byte
@@ -72,6 +73,8 @@ func (m *message) setDestination(destination netip.AddrPort) {
 type receiver struct {
 	raw syscall.RawConn
 	*message
+	// arrivalTime is that of the last batch, if timestamps are enabled.
+	arrivalTime time.Time
 }
 
 func newReceiver(conn *net.UDPConn) (*receiver, error) {
@@ -79,19 +82,33 @@ func newReceiver(conn *net.UDPConn) (*receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &receiver{raw, newMessage(unix.SYS_RECVMSG)}, raw.Control(func(descriptor uintptr) {
+	return &receiver{raw: raw, message: newMessage(unix.SYS_RECVMSG)}, raw.Control(func(descriptor uintptr) {
 		// A kernel that refuses the option delivers single datagrams.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	})
 }
 
+func (r *receiver) enableTimestamps() (err error) {
+	controlErr := r.raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	})
+	return errors.Join(controlErr, err)
+}
+
 // receive returns a segmentSize of 0 if the kernel has not coalesced datagrams.
 func (r *receiver) receive(buffer []byte) (size, segmentSize int, err error) {
-	if err := r.transfer("recvmsg", r.raw.Read, buffer, unix.CmsgSpace(4)); err != nil {
+	if err := r.transfer("recvmsg", r.raw.Read, buffer, int(unsafe.Sizeof(r.control))); err != nil {
 		return 0, 0, err
 	}
-	if r.header.Controllen > 0 && r.control.Level == unix.IPPROTO_UDP && r.control.Type == unix.UDP_GRO {
-		segmentSize = int(binary.NativeEndian.Uint32(r.control.data[:]))
+	for control := unsafe.Slice(r.header.Control, r.header.Controllen); len(control) > 0; {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		if control = rest; err != nil {
+			return 0, 0, err
+		} else if header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO {
+			segmentSize = int(binary.NativeEndian.Uint32(data))
+		} else if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS {
+			r.arrivalTime = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		}
 	}
 	return r.size, segmentSize, nil
 }

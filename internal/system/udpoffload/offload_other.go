@@ -6,11 +6,17 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 )
 
-type receiver struct{ conn *net.UDPConn }
+type receiver struct {
+	conn        *net.UDPConn
+	arrivalTime time.Time
+}
 
-func newReceiver(conn *net.UDPConn) (*receiver, error) { return &receiver{conn}, nil }
+func (*receiver) enableTimestamps() error { return nil }
+
+func newReceiver(conn *net.UDPConn) (*receiver, error) { return &receiver{conn: conn}, nil }
 
 func (r *receiver) receive(buffer []byte) (size, segmentSize int, err error) {
 	size, err = r.conn.Read(buffer)

@@ -121,8 +121,10 @@ func (p *peer) receiveDatagram(datagram []byte) {
 		return
 	}
 	p.node.socketBytes += packetBytes
+	arrivalTime := p.node.scheduler.now
 	p.node.submit(datagramCost, func() {
 		p.node.socketBytes -= packetBytes
+		p.link.SetReadDelay(p.node.scheduler.now - arrivalTime)
 		deliveries, err := p.link.Receive(p.node.scheduler.now, datagram, nil)
 		if err != nil {
 			p.node.world.addViolation("%s received an invalid datagram from %s: %v", p.node.Name, p.remote.node.Name, err)

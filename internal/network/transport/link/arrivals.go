@@ -15,6 +15,9 @@ const (
 	ackMemory = 250 * time.Millisecond
 	// maxAckRanges keeps an acknowledgement within the smallest datagram.
 	maxAckRanges = 250
+	// Up to maxReadDelay, the wait of a datagram in the receiver's socket is not reported as a queue. Viewers' buffers
+	// hide that much, and a lower rate would not shorten a wait for a busy thread. A slow receiver soon exceeds it.
+	maxReadDelay = 150 * time.Millisecond
 )
 
 // arrivals records which datagrams have been received, and writes acknowledgements.
@@ -40,7 +43,7 @@ func (a *arrivals) locate(number uint64) (word *uint64, mask uint64) {
 }
 
 // add reports whether number is new.
-func (a *arrivals) add(now time.Duration, number uint64, byteCount int) bool {
+func (a *arrivals) add(now, readDelay time.Duration, number uint64, byteCount int) bool {
 	word, mask := a.locate(number)
 	if number < a.next && (a.next-number > windowDatagrams || *word&mask != 0) {
 		return false
@@ -54,7 +57,7 @@ func (a *arrivals) add(now time.Duration, number uint64, byteCount int) bool {
 		a.requestAck(now)
 	}
 	if number >= a.next {
-		a.next, a.newestAt = number+1, now
+		a.next, a.newestAt = number+1, max(now-readDelay, a.newestAt)
 	}
 	*word |= mask
 	a.byteCount, a.hasNews = a.byteCount+uint64(byteCount), true

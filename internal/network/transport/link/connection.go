@@ -118,7 +118,7 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 		return deliveries, errInvalidFrame
 	}
 	number := ReadNumber(datagram)
-	if !c.arrivals.add(now, number, byteCount) {
+	if !c.arrivals.add(now, c.findHiddenDelay(), number, byteCount) {
 		return deliveries, nil
 	}
 	l.counters[ReceivedBytes] += uint64(byteCount)
@@ -150,6 +150,15 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 	}
 	l.detector.hear(now, c.flight.measureWait(now))
 	return deliveries, frames.Err()
+}
+
+// findHiddenDelay returns the part of the wait in the socket that acknowledgements leave out.
+// A peer that sheds is looking for this node's capacity, and needs to see all of it.
+func (c *connection) findHiddenDelay() time.Duration {
+	if c.peerCutoff < liveBands*bandBuckets {
+		return 0
+	}
+	return c.link.readDelay
 }
 
 func (c *connection) readAck(now time.Duration, frames *wire.Reader) {

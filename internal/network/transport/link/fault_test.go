@@ -93,6 +93,15 @@ func pausePath(mbps float64) func(*network, []*workload) {
 	}
 }
 
+// delayReads is a receiver whose threads are busy for 1.5 s at a time. It reads every datagram, up to 150 ms late.
+func delayReads(n *network, loads []*workload) {
+	for start := faultStart; start < faultEnd-2*time.Second; start += 4 * time.Second {
+		for step := range time.Duration(31) {
+			n.schedule(start+step*50*ms, func() { loads[0].receiver.readDelay = min(step, 30-step, 10) * 15 * ms })
+		}
+	}
+}
+
 var faultCases = []faultCase{
 	{name: "none", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, shedsNothing: true, audioDelay: 43 * ms},
 	{name: "longer path", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 80 * ms, conditions: conditions{delay: 150 * ms, jitter: 30 * ms}, shedsNothing: true},
@@ -102,6 +111,7 @@ var faultCases = []faultCase{
 	{name: "8% loss", senderCount: 4, channelCount: 4, renditions: ladder, roundTrip: 80 * ms, conditions: conditions{loss: 0.08}, shedsNothing: true},
 	{name: "flapping delay and loss", senderCount: 4, channelCount: 12, renditions: topRendition, roundTrip: 20 * ms, change: alternate(4*time.Second, 4*time.Second, conditions{delay: 200 * ms, loss: 0.03}), minMbps: 27},
 	{name: "receiver pauses", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: pauseRepeatedly(300*ms, func(w *workload) *endpoint { return w.receiver }), shedsNothing: true},
+	{name: "busy receiver", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: delayReads, shedsNothing: true},
 	{name: "sender pauses", senderCount: 1, channelCount: 20, renditions: topRendition, roundTrip: 20 * ms, change: pauseRepeatedly(300*ms, func(w *workload) *endpoint { return w.sender }), shedsNothing: true},
 	{name: "path pauses", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 30 * ms, change: pausePath(250), shedsNothing: true},
 	{name: "path pauses, far", senderCount: 2, channelCount: 20, renditions: ladder, roundTrip: 160 * ms, change: pausePath(250), shedsNothing: true},

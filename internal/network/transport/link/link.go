@@ -51,7 +51,7 @@ type Link struct {
 	connection           *connection
 	ceiling              float64
 	lag, batchInterval   time.Duration
-	tickedAt             time.Duration
+	readDelay, tickedAt  time.Duration
 	incarnation, session uint64
 	counters             Counters
 	// ackWait is how long the last connection had waited for an acknowledgement when it ended.
@@ -273,6 +273,9 @@ func (l *Link) Receive(now time.Duration, datagram []byte, deliveries []Delivery
 	l.tick(now)
 	return l.connection.receive(now, datagram, deliveries)
 }
+
+// SetReadDelay sets how long the datagrams of the next calls of Receive have waited in the socket.
+func (l *Link) SetReadDelay(delay time.Duration) { l.readDelay = min(max(delay, 0), maxReadDelay) }
 
 // NextWake returns the time at which AppendDatagram must be called next. It may be in the past, or Never.
 func (l *Link) NextWake(now time.Duration) time.Duration {

@@ -283,11 +283,11 @@ func TestSameSeedGivesTheSameRun(t *testing.T) {
 func TestReplayIsIgnored(t *testing.T) {
 	var received arrivals
 	for _, number := range []uint64{0, 5, 3, windowDatagrams + 4} {
-		require.True(t, received.add(0, number, 1), "number %d", number)
-		require.False(t, received.add(0, number, 1), "number %d again", number)
+		require.True(t, received.add(0, 0, number, 1), "number %d", number)
+		require.False(t, received.add(0, 0, number, 1), "number %d again", number)
 	}
-	require.False(t, received.add(0, 4, 1), "a number below the window")
-	require.True(t, received.add(0, windowDatagrams+3, 1), "a number whose bit an old one has used")
+	require.False(t, received.add(0, 0, 4, 1), "a number below the window")
+	require.True(t, received.add(0, 0, windowDatagrams+3, 1), "a number whose bit an old one has used")
 }
 
 func FuzzReceive(f *testing.F) {

@@ -108,8 +108,10 @@ type endpoint struct {
 	wakeCount   int
 	// pausedUntil stops the process, and receiveCost is the time that it needs for each datagram.
 	pausedUntil, receiveCost, readerBusyUntil time.Duration
-	unreadCount                               int
-	onDelivery                                func(Delivery)
+	// readDelay is the least time that a datagram waits in the socket.
+	readDelay   time.Duration
+	unreadCount int
+	onDelivery  func(Delivery)
 }
 
 // socketDatagrams fit into the buffer of a receiving socket.
@@ -242,19 +244,21 @@ func (e *endpoint) transmit(datagram []byte) {
 
 func (e *endpoint) arrive(datagram []byte) {
 	n := e.network
-	if e.readerBusyUntil = max(e.readerBusyUntil, e.pausedUntil, n.now); e.readerBusyUntil == n.now && e.receiveCost == 0 && e.unreadCount == 0 {
-		e.read(datagram)
+	if e.readerBusyUntil = max(e.readerBusyUntil, e.pausedUntil, n.now+e.readDelay); e.readerBusyUntil == n.now && e.receiveCost == 0 && e.unreadCount == 0 {
+		e.read(datagram, n.now)
 	} else if e.unreadCount < socketDatagrams {
 		e.unreadCount++
 		e.readerBusyUntil += e.receiveCost + time.Microsecond
+		arrivalTime := n.now
 		n.schedule(e.readerBusyUntil, func() {
 			e.unreadCount--
-			e.read(datagram)
+			e.read(datagram, arrivalTime)
 		})
 	}
 }
 
-func (e *endpoint) read(datagram []byte) {
+func (e *endpoint) read(datagram []byte, arrivalTime time.Duration) {
+	e.SetReadDelay(e.network.now - arrivalTime)
 	deliveries, err := e.Receive(e.getTime(), datagram, nil)
 	if err != nil {
 		require.NoError(e.network.t, err)
