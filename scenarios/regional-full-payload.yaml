@@ -2,16 +2,16 @@
 # regional node saves about 200 channels, or 16 GB. It needs separate machines (docs/scale.md).
 seed: 1
 warmup: 10s
-duration: 130s
+duration: 150s
 probes_per_second: 20
 read_back_share: 0.002
 topology:
   regions:
-    - {name: washington, nodes: 7}
+    - {name: washington, nodes: 9}
     - {name: dallas, nodes: 10}
     - {name: frankfurt, nodes: 5}
     - {name: tokyo, nodes: 5}
-    - {name: sao-paulo, nodes: 5}
+    - {name: sao-paulo, nodes: 6}
     - {name: sydney, nodes: 4}
   round_trips:
     - {from: washington, to: dallas, ms: 31}
@@ -38,7 +38,7 @@ viewers:
   - {name: push, protocol: push-single, count: 540, ramp: 10s, session_length: 60s}
   - {name: hls, protocol: hls, count: 60, ramp: 10s, session_length: 60s}
 faults:
-  - {at: 25s, kind: kill, target: site/frankfurt, silent: true}
+  - {at: 15s, kind: kill, target: site/frankfurt, silent: true}
 thresholds:
   - {figure: frames.lost, max: 0}
   - {figure: healthy_delay_ms.p99, max: 1499, region: each}
