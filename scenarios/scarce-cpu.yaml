@@ -1,9 +1,9 @@
 # Four edge sites with the same audience and different enforced CPU limits, so one run gives a strategy's
-# whole curve. Budgets and popularity are independent, the popular channels change every 30 s, and one region
+# whole curve. Budgets and popularity are independent, the popular channels change every 25 s, and one region
 # gains 150 ms. It needs 32 idle cores. tools/compare_placement.py runs each strategy and plots the results.
 seed: 1
 warmup: 12s
-duration: 80s
+duration: 70s
 scale: {payload: 0.04}
 read_back_share: 0.002
 topology:
@@ -46,13 +46,13 @@ channels:
   - {name: tail, count: 1400, ladder_kbps: [2500], budget: 1500ms, frame_rate: 15, audio_sample_rate: 32000, send_interval: 200ms}
 viewers:
   - {name: cpu-500, sites: [cpu-500], count: 750, ramp: 15s, session_length: 45s, single_site: true,
-     channels: &main [ms500, ms550, ms650, ms1000, ms1500], popularity: &zipf {exponent: 1, shuffle: true, shift_every: 30s, shift_by: 7}}
+     channels: &main [ms500, ms550, ms650, ms1000, ms1500], popularity: &zipf {exponent: 1, shuffle: true, shift_every: 25s, shift_by: 7}}
   - {name: cpu-600, sites: [cpu-600], count: 750, ramp: 15s, session_length: 45s, single_site: true, channels: *main, popularity: *zipf}
   - {name: cpu-750, sites: [cpu-750], count: 750, ramp: 15s, session_length: 45s, single_site: true, channels: *main, popularity: *zipf}
   - {name: cpu-1100, sites: [cpu-1100], count: 750, ramp: 15s, session_length: 45s, single_site: true, channels: *main, popularity: *zipf}
   - {name: tail, count: 300, ramp: 15s, session_length: 45s, single_site: true, channels: [tail], popularity: {distribution: uniform}}
 faults:
-  - {at: 45s, kind: degrade, target: region/frankfurt, delay: 150ms}
+  - {at: 40s, kind: degrade, target: region/frankfurt, delay: 150ms}
 thresholds:
   - {figure: placement.max_moved_share, max: 0.02}
   - {figure: placement.reversals, max: 0}
