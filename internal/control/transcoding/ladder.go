@@ -18,8 +18,10 @@ const (
 	// maxAspectRatio bounds the pixels of a rendition.
 	maxAspectRatio = 4
 	minBitrate     = 40_000
-	// maxDrift is the factor by which a source's frame rate or a target bitrate may change before the transcoder restarts.
-	maxDrift = 1.5
+	// maxDrift is the factor by which a source's size or frame rate may change before the transcoder restarts, and
+	// maxBitrateDrift that of a target bitrate, which follows the scene.
+	maxDrift        = 1.5
+	maxBitrateDrift = 2
 	// maxAspectError is the change of a source's aspect ratio that keeps the sizes of the renditions.
 	maxAspectError = 0.03
 )
@@ -93,7 +95,7 @@ func (l Ladder) CanReplace(planned Ladder) bool {
 // HasDrifted reports whether a transcoder for l, which CanReplace planned, misses the sizes or bitrates of planned by much.
 func (l Ladder) HasDrifted(planned Ladder) bool {
 	return !isNear(l.Source.FrameRate, planned.Source.FrameRate) || !slices.EqualFunc(l.Renditions, planned.Renditions, func(a, b Rendition) bool {
-		return isNear(float64(a.Bitrate), float64(b.Bitrate)) && isNear(float64(a.Height), float64(b.Height))
+		return max(a.Bitrate, b.Bitrate) <= maxBitrateDrift*min(a.Bitrate, b.Bitrate) && isNear(float64(a.Height), float64(b.Height))
 	})
 }
 
