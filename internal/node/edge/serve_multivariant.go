@@ -23,9 +23,12 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	formats := current.newest().formats
 	var renditions []hls.Rendition
 	tracks := slices.DeleteFunc(formats.listTracks(), func(track media.Track) bool {
-		// A derived rendition without a transcoder may never return.
-		trackEntry, _ := current.newest().entry.FindTrack(track)
-		return trackEntry.IsDerived && !trackEntry.Present
+		// A derived rendition that is absent from the whole window may never return. A shorter absence is a late or replaced transcoder.
+		newest, _ := current.newest().entry.FindTrack(track)
+		return newest.IsDerived && !slices.ContainsFunc(current.window, func(slot *slot) bool {
+			trackEntry, _ := slot.entry.FindTrack(track)
+			return trackEntry.Present
+		})
 	})
 	for position, track := range tracks {
 		// A player cannot tell a shed rendition from a fast one. The lowest is
