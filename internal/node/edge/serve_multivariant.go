@@ -40,9 +40,16 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 			continue
 		}
 		description := formats[track].description
+		frameRate := findFrameRate(description)
+		// A derived rendition has every frame of its source. Its own SPS states an estimate from the transcoder's start.
+		if trackEntry, _ := current.newest().entry.FindTrack(track); trackEntry.IsDerived {
+			if source := formats[current.newest().findLowestHostRendition().Track]; source != nil {
+				frameRate = findFrameRate(source.description)
+			}
+		}
 		renditions = append(renditions, hls.Rendition{
 			Track: track, Codec: description.Codec, Bitrate: formats[track].bitrate,
-			Width: description.Width, Height: description.Height, Channels: description.Channels, FrameRate: findFrameRate(description),
+			Width: description.Width, Height: description.Height, Channels: description.Channels, FrameRate: frameRate,
 		})
 	}
 	if len(renditions) == 0 {
