@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -157,4 +158,19 @@ func TestTrackContinuesIfItsNextSourceStops(t *testing.T) {
 	tracks := publishRenditions(t, []testRendition{{320, 0, 150, 0}, {1280, 60, 70, 300 * time.Millisecond}})
 	requireContinuity(t, tracks[0])
 	require.Len(t, tracks[0], 150)
+}
+
+func TestFifthRenditionBetweenKeyframesLosesNoPicture(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-30", func(t *testing.T) {
+		const endIndex, lateIndex = 200, 60
+		renditions := []testRendition{{width: 1280, firstIndex: lateIndex, endIndex: endIndex}}
+		for _, width := range []int{960, 640, 480, 320} {
+			renditions = append(renditions, testRendition{width: width, endIndex: endIndex})
+		}
+		written := map[[2]int]bool{}
+		for _, picture := range slices.Concat(publishRenditions(t, renditions)...) {
+			written[[2]int{picture.width, picture.index}] = true
+		}
+		require.Equal(t, len(renditions)*endIndex-lateIndex, len(written), "pictures that some track has")
+	})
 }
