@@ -56,7 +56,7 @@ func BenchmarkDirectory(b *testing.B) {
 func startWithChannels(b *testing.B, count int, change func(*cluster.Channel)) *launcher.Cluster {
 	binary, err := buildBinary()
 	require.NoError(b, err)
-	options := launcher.Options{Binary: binary, Topology: benchmarkTopology, StateDirectory: b.TempDir()}
+	options := launcher.Options{Binary: binary, Topology: benchmarkTopology, StateDirectory: b.TempDir(), HostCount: *liveChannelCount, ReadyTimeout: 10 * time.Minute}
 	running, err := launcher.Start(b.Context(), options)
 	require.NoError(b, err)
 	running.Stop()
@@ -99,13 +99,22 @@ func startShows(b *testing.B, running *launcher.Cluster, channelCount int) {
 	var output bytes.Buffer
 	load.Stderr = &output
 	require.NoError(b, load.Start())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = load.Wait() // An interrupted run fails.
+	}()
 	b.Cleanup(func() {
-		require.NoError(b, load.Process.Signal(os.Interrupt))
-		if err := load.Wait(); b.Failed() {
-			b.Logf("livedge bench: %v\n%s", err, &output)
-		}
+		_ = load.Process.Signal(os.Interrupt) // It fails only if the process has ended.
+		<-ended
 	})
-	require.Eventually(b, func() bool { return sumRegionalMetrics(running)["livedge_replica_origins"] >= float64(channelCount) }, 3*time.Minute, 250*time.Millisecond)
+	for sumRegionalMetrics(running)["livedge_replica_origins"] < float64(channelCount) {
+		select {
+		case <-ended:
+			b.Fatalf("livedge bench has ended: %s", &output)
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
 }
 
 func benchmarkDirectory(b *testing.B, count int, change func(*cluster.Channel)) {

@@ -168,6 +168,13 @@ func (d *Directory) ChangesSince(revision int64) Update {
 	return d.readPage(Cursor{Revision: revision}, math.MaxInt).Update
 }
 
+// CountChangesSince returns an upper bound for the number of channels in ChangesSince, without reading them.
+func (d *Directory) CountChangesSince(revision int64) int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return len(d.changeLog.order) - d.changeLog.search(revision, "")
+}
+
 // ListChannels returns the channels that are not deleted.
 func (d *Directory) ListChannels() []*Channel {
 	d.mutex.RLock()

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,12 +56,16 @@ func identifyLog(path string) (logIdentity, error) {
 	if err != nil {
 		return logIdentity{}, err
 	}
-	image, state := decoded.getImage(), cluster.NewDirectory(cluster.Membership{})
+	image := decoded.getImage()
 	if image.GetIndex() == 0 {
 		return logIdentity{}, nil
 	}
-	err = loadSnapshot(state, image.GetSnapshot())
-	return logIdentity{hasChanges: image.GetIndex() > initialIndex, isReadable: true, clusterID: state.Members().ClusterID, mark: decoded.mark}, err
+	// The channels would take seconds to decode.
+	var state struct{ Membership cluster.Membership }
+	if err = json.Unmarshal(image.GetSnapshot().GetData(), &state); err != nil {
+		err = fmt.Errorf("decode the registry snapshot: %w", err)
+	}
+	return logIdentity{hasChanges: image.GetIndex() > initialIndex, isReadable: true, clusterID: state.Membership.ClusterID, mark: decoded.mark}, err
 }
 
 // prepareLogFile installs a restored log, and returns an error unless the log then belongs to this member and cluster. Call it before openLog.

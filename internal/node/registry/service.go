@@ -243,6 +243,9 @@ func (s *Service) IsLeader() bool {
 	return s.raft != nil && s.isLeading()
 }
 
+// maxResponseChanges is about 3 MB of records.
+const maxResponseChanges = 4 * cluster.PageSize
+
 type commitRequest struct {
 	Command command `json:"command"`
 	// Revision is that of the caller's directory.
@@ -260,6 +263,9 @@ type commitResponse struct {
 }
 
 func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequest) (commitResponse, error) {
+	if err := s.checkCallerRevision(request.Revision); err != nil {
+		return commitResponse{}, err
+	}
 	if channel := request.Command.Channel; channel != nil && raiseGeneration(s.state, new(*channel)) {
 		return commitResponse{IsConflict: true, Update: s.state.ChangesSince(request.Revision)}, nil
 	}
@@ -289,8 +295,20 @@ func (s *Service) handleCommit(ctx context.Context, _ string, request commitRequ
 	}, nil
 }
 
+// checkCallerRevision refuses a caller whose directory lacks more than a response should hold. Its
+// directory catches up in pages. Each attempt at such a response would time out, and cost seconds of CPU time.
+func (s *Service) checkCallerRevision(revision int64) error {
+	if count := s.state.CountChangesSince(revision); count > maxResponseChanges {
+		return fmt.Errorf("the directory at revision %d is still catching up with %d changes", revision, count)
+	}
+	return nil
+}
+
 // handleRead returns the changes since revision, as of a point after the call began.
 func (s *Service) handleRead(ctx context.Context, _ string, revision int64) (cluster.Update, error) {
+	if err := s.checkCallerRevision(revision); err != nil {
+		return cluster.Update{}, err
+	}
 	if err := s.submit(ctx, func(id uint64) error {
 		s.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, id))
 		return nil

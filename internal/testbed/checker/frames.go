@@ -26,6 +26,8 @@ type trackFrames struct {
 	runs      []frameRun
 	newest    frameRun
 	hasChunks bool
+	// followsFiller is true after a chunk without host frames, which is the rest of a part that lacks the track.
+	followsFiller bool
 }
 
 // frameRun is a whole part, or consecutive chunks with one index.
@@ -49,6 +51,8 @@ func (s *session) checkChunk(event *history.Event) {
 	s.staleAt = max(s.staleAt, event.Frames.Capture+maxContentAge)
 	if s.frames.tracks[event.Track].hasChunks = true; event.Frames.Count > 0 {
 		s.addFrames(event)
+	} else {
+		s.frames.tracks[event.Track].followsFiller = true
 	}
 }
 
@@ -67,7 +71,7 @@ func (s *session) addFrames(event *history.Event) {
 	isLater := run.mediaStart > newest.mediaStart
 	switch {
 	case !newest.hasFrames() || !isSameGeneration || !track.hasChunks:
-	case isLater && run.firstFrame == newest.nextFrame:
+	case isLater && (run.firstFrame == newest.nextFrame || run.firstFrame > newest.nextFrame && track.followsFiller):
 	case isLater && run.firstFrame > newest.nextFrame:
 		if !s.hasHostEvent(scenario.HostDuplicate, frames.Capture) && !s.hasHostEvent(scenario.HostSuspend, frames.Capture) {
 			s.frames.holes = append(s.frames.holes, frameHole{event.Track, newest.nextFrame, run.firstFrame, newest.index, run.lastIndex, event.Time})
@@ -77,7 +81,7 @@ func (s *session) addFrames(event *history.Event) {
 		return
 	}
 	if isLater && isSameGeneration || !newest.hasFrames() || media.GenerationOf(run.index) > media.GenerationOf(newest.index) {
-		track.newest = run
+		track.newest, track.followsFiller = run, false
 	}
 	track.add(run)
 }

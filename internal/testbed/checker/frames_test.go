@@ -140,6 +140,14 @@ func TestChunkSequence(t *testing.T) {
 			omitFrames(302, 305)(f)
 			f.signalGap(video, 50, 50, "ladder-step")
 		}), nil},
+		{"skipped frames with filler for the rest of their part", nil, withChunks(func(f *fixture) {
+			omitFrames(303, 305)(f)
+			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+		}), nil},
+		{"skipped frame long after filler", nil, withChunks(func(f *fixture) {
+			omitFrames(400, 400)(f)
+			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+		}), []Rule{RuleSkip}},
 		{"frames between the end of a show and the next join", nil, withChunks(func(f *fixture) {
 			omitFrames(300, 305)(f)
 			f.remove(selectEvents(history.KindPlayed, 48, 50))

@@ -42,6 +42,8 @@ const (
 type Options struct {
 	// Binary is the livedge executable. The default is the running one.
 	Binary string
+	// ReadyTimeout replaces the default limit of the start, which is a minute and more for many nodes.
+	ReadyTimeout time.Duration
 	// Topology defaults to that of the previous run on StateDirectory, and then
 	// to topology.Default.
 	Topology topology.Topology
@@ -197,7 +199,7 @@ func (c *Cluster) prepare(options Options) error {
 }
 
 func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout+time.Duration(len(c.Nodes))*readyTimeoutPerNode)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.ReadyTimeout, readyTimeout+time.Duration(len(c.Nodes))*readyTimeoutPerNode))
 	defer cancel()
 	if err := c.startEmulator(ctx, options); err != nil {
 		return err
