@@ -123,7 +123,7 @@ func writeLongShow(t *testing.T, store archive.Store, length time.Duration, offs
 				return read
 			}, "long", plan)
 			require.NoError(t, err)
-			segment, _, err := input.BuildSegment(media.TrackVideo0)
+			segment, _, err := input.BuildSegment(nil, media.TrackVideo0)
 			require.NoError(t, err)
 			put(replay.FormatSegmentName(media.TrackVideo0, plan.Number), segment)
 		}

@@ -57,10 +57,10 @@ func (c *cluster) archiveLog(t *testing.T) (shows *catalog.Catalog, archived map
 				require.NoError(t, err)
 				files := archivedSegment{streams: map[media.Track][]byte{}, events: input.ListEvents()}
 				for _, rendition := range plan.ListRenditions() {
-					files.streams[rendition], _, err = input.BuildSegment(rendition)
+					files.streams[rendition], _, err = input.BuildSegment(nil, rendition)
 					require.NoError(t, err)
 				}
-				files.source = input.BuildSourceFile(files.streams)
+				files.source = input.BuildSourceFile()
 				archived[segmentKey{show.ID, plan.Number}] = files
 				show.MarkArchived(plan, 0, nil)
 			}

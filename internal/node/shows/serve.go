@@ -262,7 +262,7 @@ func (c *channel) buildSegmentFile(ctx context.Context, request fileRequest, nam
 				if name.Kind == replay.KindEvents {
 					content, err = json.Marshal(input.ListEvents())
 				} else {
-					content, _, err = input.BuildSegment(name.Rendition)
+					content, _, err = input.BuildSegment(nil, name.Rendition)
 				}
 				return err
 			})

@@ -35,6 +35,7 @@ const (
 	phaseCount   = 4
 	// unlistedLifetime is how long a node keeps the catalog of a channel that no longer lists it.
 	unlistedLifetime = 10 * time.Minute
+	maxSpareBuffers  = 8
 	cacheBytes       = 96 << 20
 
 	// The limits of a node's concurrent work. A build uses the CPU, and the others mostly wait.
@@ -71,6 +72,8 @@ type Service struct {
 	audience *AudienceRelay
 
 	steps, uploads, replays, builds, thumbnails, fileWrites semaphore
+	// spareBuffers has the memory of segments that are in the archive. New memory costs more than the rest of a build.
+	spareBuffers chan []byte
 	// warnings limits the log of a failing archive.
 	warnings rate.Sometimes
 	// hasListedChannels is true once channels has those of the disk.
@@ -113,7 +116,8 @@ func New(env *service.Environment, log Log) (*Service, error) {
 		env: env, log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), cache: bytecache.New[any](cacheBytes),
 		channels: map[channelKey]*channel{}, latestChannels: map[string]*channel{},
 		steps: make(semaphore, maxSteps), uploads: make(semaphore, maxUploads), replays: make(semaphore, maxReplays),
-		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(runtime.NumCPU()/4, 1)), fileWrites: make(semaphore, maxFileWrites), warnings: rate.Sometimes{Interval: 30 * time.Second},
+		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(runtime.NumCPU()/4, 1)), fileWrites: make(semaphore, maxFileWrites),
+		spareBuffers: make(chan []byte, maxSpareBuffers), warnings: rate.Sometimes{Interval: 30 * time.Second},
 	}
 	s.metrics, s.audience = newMetrics(s), &AudienceRelay{env: env}
 	if env.Config.Archive != "" {

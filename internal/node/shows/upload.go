@@ -130,30 +130,17 @@ func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
 	if err != nil || plan.IsArchived() && input.CountMissingSlots() >= plan.MissingCount {
 		return err
 	}
-	var files []archiveFile
-	var gaps []recording.Gap
-	err = c.service.build(ctx, func() error {
-		segments := map[media.Track][]byte{}
-		for _, rendition := range plan.ListRenditions() {
-			segment, segmentGaps, err := input.BuildSegment(rendition)
-			if err != nil {
-				return err
-			}
-			// Every rendition has the same audio.
-			gaps = append(gaps, slices.DeleteFunc(segmentGaps, func(gap recording.Gap) bool { return gap.Track != rendition && len(segments) > 0 })...)
-			segments[rendition], files = segment, append(files, archiveFile{replay.FormatSegmentName(rendition, plan.Number), segment})
-		}
-		// The source file refers to the segments, so it follows them.
-		files = append(files, archiveFile{replay.FormatSourceName(plan.Number), input.BuildSourceFile(segments)})
-		if plan.EventCount == 0 {
-			return nil
-		}
-		events, err := json.Marshal(input.ListEvents())
-		files = append(files, archiveFile{replay.FormatEventsName(plan.Number), events})
-		return err
-	})
+	gaps, err := c.putSegments(ctx, job, input)
 	if err != nil {
 		return err
+	}
+	// The source file refers to the segments, so it follows them.
+	files := []archiveFile{{replay.FormatSourceName(plan.Number), input.BuildSourceFile()}}
+	if plan.EventCount > 0 {
+		events, err := json.Marshal(input.ListEvents())
+		if files = append(files, archiveFile{replay.FormatEventsName(plan.Number), events}); err != nil {
+			return err
+		}
 	}
 	if err := c.putFiles(ctx, job.showID, files); err != nil {
 		return err
@@ -169,6 +156,35 @@ func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
 		}
 	})
 	return nil
+}
+
+// putSegments builds and writes the transport stream of each rendition in one buffer, and returns their gaps.
+func (c *channel) putSegments(ctx context.Context, job segmentJob, input *replay.Input) (gaps []recording.Gap, _ error) {
+	var buffer []byte
+	select {
+	case buffer = <-c.service.spareBuffers:
+	default:
+	}
+	for _, rendition := range job.plan.ListRenditions() {
+		var segmentGaps []recording.Gap
+		err := c.service.build(ctx, func() (err error) {
+			buffer, segmentGaps, err = input.BuildSegment(buffer, rendition)
+			return err
+		})
+		if err == nil {
+			err = c.putFile(ctx, job.showID, replay.FormatSegmentName(rendition, job.plan.Number), buffer)
+		}
+		if err != nil {
+			return nil, err // A failed request may still read the buffer.
+		}
+		// Every rendition has the same audio.
+		gaps = append(gaps, slices.DeleteFunc(segmentGaps, func(gap recording.Gap) bool { return gap.Track != rendition && rendition != media.TrackVideo0 })...)
+	}
+	select {
+	case c.service.spareBuffers <- buffer:
+	default:
+	}
+	return gaps, nil
 }
 
 func (c *channel) putFiles(ctx context.Context, showID string, files []archiveFile) error {

@@ -22,7 +22,7 @@ func TestAnotherDemuxerReadsWhatWasWritten(t *testing.T) {
 			ticks int64
 			data  []byte
 		}
-		writer, expected, expectedUnits := NewWriter(0), map[uint16][]packet{}, [][]byte{}
+		writer, expected, expectedUnits := NewWriter(nil, 0), map[uint16][]packet{}, [][]byte{}
 		for range rapid.IntRange(1, 20).Draw(r, "count") {
 			ticks := rapid.Int64Range(clockLeadTicks, 1<<40).Draw(r, "ticks")
 			data := bytes.Repeat([]byte{0x41}, rapid.OneOf(rapid.IntRange(1, 800), rapid.Just(MaxAudioBytes)).Draw(r, "size"))
@@ -58,7 +58,7 @@ func BenchmarkWriters(b *testing.B) {
 	b.Run("own", func(b *testing.B) {
 		b.SetBytes(frameCount * frameSize)
 		for accessUnit := bitstream.AppendNALUnit(nil, unit); b.Loop(); {
-			writer := NewWriter(frameCount * frameSize)
+			writer := NewWriter(nil, frameCount * frameSize)
 			for index := range int64(frameCount) {
 				writer.WriteVideo(3000*index, 3000*index, false, accessUnit)
 			}

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// PreservesNALUnit reports whether ListNALUnits returns unit as it was written, which holds for every valid one.
+func PreservesNALUnit(unit []byte) bool { return !bytes.Contains(unit, startCode) }
+
 // ListNALUnits returns the NAL units of the video in a segment from Writer. It skips what it cannot parse.
 func ListNALUnits(segment []byte) [][]byte {
 	stream := make([]byte, 0, len(segment))

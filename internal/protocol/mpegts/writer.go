@@ -64,9 +64,9 @@ type Writer struct {
 	packetCounts [3]int
 }
 
-// NewWriter starts a segment, with room for mediaSize bytes of frames.
-func NewWriter(mediaSize int) *Writer {
-	w := &Writer{segment: make([]byte, 0, mediaSize+mediaSize/16+64<<10)}
+// NewWriter starts a segment with room for mediaSize bytes of frames. It reuses the memory of buffer, which may be nil.
+func NewWriter(buffer []byte, mediaSize int) *Writer {
+	w := &Writer{segment: slices.Grow(buffer[:0], mediaSize+mediaSize/16+16<<10)}
 	w.appendPackets(0, new(int), programAssociationTable, 0, 0)
 	w.appendPackets(programMapPID, new(int), programMapTable, 0, 0)
 	return w

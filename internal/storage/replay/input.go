@@ -33,6 +33,8 @@ type Input struct {
 	runs []recording.Run
 	// ownRecords has the readable ones of plan.Entries.
 	ownRecords []*media.IndexRecord
+	// writtenFrames has the address, in slots, of each picture that BuildSegment has written.
+	writtenFrames map[*byte]bool
 	// hasLostEntries is true if an entry that names frames of the segment cannot be read.
 	hasLostEntries bool
 }
@@ -56,7 +58,7 @@ func containsIndex(spans []catalog.Span, index uint64) bool {
 }
 
 func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.SegmentPlan, isNeeded func(run *recording.Run, overlaps bool) bool) (*Input, error) {
-	input := &Input{channel: channel, plan: plan, slots: map[media.PartKey]Slot{}}
+	input := &Input{channel: channel, plan: plan, slots: map[media.PartKey]Slot{}, writtenFrames: map[*byte]bool{}}
 	var entryKeys, partKeys []media.PartKey
 	for _, span := range slices.Concat(plan.Entries, plan.Sources) {
 		for index := span.First; index < span.Next; index++ {

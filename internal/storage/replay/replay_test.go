@@ -94,7 +94,7 @@ func TestGapsHaveTheirCause(t *testing.T) {
 		}
 		require.NoError(t, err)
 		require.Equal(t, 1, input.CountMissingSlots())
-		segment, gaps, err := input.BuildSegment(media.TrackVideo0)
+		segment, gaps, err := input.BuildSegment(nil, media.TrackVideo0)
 		require.NoError(t, err)
 		require.Len(t, gaps, 1)
 		require.Equal(t, expectedCause, gaps[0].Cause)
@@ -112,23 +112,20 @@ func TestGapsHaveTheirCause(t *testing.T) {
 
 func TestSourceFileRoundTrip(t *testing.T) {
 	property.Check(t, func(r *rapid.T) {
-		slots, writer := map[media.PartKey]Slot{}, mpegts.NewWriter(0)
-		// Start codes and trailing zeros in a unit do not survive a transport stream.
+		slots, writtenFrames, writer := map[media.PartKey]Slot{}, map[*byte]bool{}, mpegts.NewWriter(nil, 0)
+		// A start code in a unit does not survive a transport stream.
 		units := rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0, 1, 7, 255}), 1, 60), 1, 4)
 		for range rapid.IntRange(0, 8).Draw(r, "slotCount") {
 			key := media.PartKey{Track: media.Track(rapid.IntRange(0, media.TrackCount-1).Draw(r, "track")), Index: rapid.Uint64().Draw(r, "index")}
 			accessUnit := bitstream.JoinNALUnits(units.Draw(r, "units"))
-			if rapid.Bool().Draw(r, "isInSegment") {
-				writer.WriteVideo(0, 0, false, accessUnit)
-			}
 			payload := rapid.SampledFrom([][]byte{media.Frame{Duration: 1, Data: accessUnit}.AppendTo(nil), accessUnit}).Draw(r, "payload")
+			if frames, _ := media.DecodeFrames(nil, payload); len(frames) == 1 && len(frames[0].Data) > 0 && rapid.Bool().Draw(r, "isInSegment") {
+				writer.WriteVideo(0, 0, false, frames[0].Data)
+				writtenFrames[&frames[0].Data[0]] = true
+			}
 			slots[key] = Slot{payload, rapid.SampledFrom([]error{nil, replica.ErrUnsaved}).Draw(r, "error")}
 		}
-		segments := map[media.Track][]byte{}
-		for rendition := range media.MaxRenditions {
-			segments[media.VideoTrack(rendition)] = writer.Bytes()
-		}
-		file, err := DecodeSourceFile(encodeSourceFile(slots, segments))
+		file, err := DecodeSourceFile(encodeSourceFile(slots, writtenFrames))
 		require.NoError(r, err)
 		for key, expected := range slots {
 			payload, err := file.ReadPart(key.Track, key.Index, func() (NALUnits, error) { return IndexNALUnits(writer.Bytes()), nil })
@@ -141,11 +138,14 @@ func TestVersion1FilesOpen(t *testing.T) {
 	log := newMemoryLog(t)
 	input, err := log.load(t, 102)
 	require.NoError(t, err)
-	segment, _, err := input.BuildSegment(media.TrackVideo0)
+	segment, _, err := input.BuildSegment(nil, media.TrackVideo0)
 	require.NoError(t, err)
+	_, _, err = input.BuildSegment(nil, media.VideoTrack(1))
+	require.NoError(t, err)
+	require.Less(t, len(input.BuildSourceFile()), 10_000, "it has little more than the audio")
 	encoded, err := json.MarshalIndent(log.shows, "", " ")
 	require.NoError(t, err)
-	files := map[string][]byte{"102.ts": segment, "102.bin": input.BuildSourceFile(map[media.Track][]byte{media.TrackVideo0: segment}), "catalog.v1.json": encoded}
+	files := map[string][]byte{"102.ts": segment, "102.bin": input.BuildSourceFile(), "catalog.v1.json": encoded}
 	for name, content := range files {
 		if *writesTestData {
 			require.NoError(t, os.WriteFile("testdata/v1/"+name, content, 0o644))

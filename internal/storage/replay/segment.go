@@ -66,8 +66,8 @@ type trackLayout struct {
 }
 
 // BuildSegment returns the transport stream of rendition with the audio and the events, and its gaps.
-// It always has both tracks: a slate and silence stand in for what is missing.
-func (i *Input) BuildSegment(rendition media.Track) ([]byte, []recording.Gap, error) {
+// It always has both tracks: a slate and silence stand in for what is missing. It reuses the memory of buffer, which may be nil.
+func (i *Input) BuildSegment(buffer []byte, rendition media.Track) ([]byte, []recording.Gap, error) {
 	video, audio := &trackLayout{Input: i, track: rendition}, &trackLayout{Input: i, track: media.TrackAudio}
 	pictures, videoErr := video.mergeFrames()
 	sounds, audioErr := audio.mergeFrames()
@@ -80,7 +80,7 @@ func (i *Input) BuildSegment(rendition media.Track) ([]byte, []recording.Gap, er
 	for _, laidOut := range slices.Concat(video.samples, audio.samples) {
 		size += len(laidOut.Data) + 128
 	}
-	writer := mpegts.NewWriter(size)
+	writer := mpegts.NewWriter(buffer, size)
 	for _, event := range i.ListEvents() {
 		if text, err := json.Marshal(event); err == nil {
 			writer.WriteText(toTicks(i.plan.Origin+time.Duration(event.Offset*float64(time.Second))), fmp4.EventScheme, text)
@@ -93,7 +93,9 @@ func (i *Input) BuildSegment(rendition media.Track) ([]byte, []recording.Gap, er
 		}
 		ticks := max(toTicks(picture.position), minTicks)
 		writer.WriteVideo(ticks, max(toTicks(picture.position+picture.CompositionOffset), ticks), picture.Keyframe, picture.Data)
-		minTicks = ticks + 1
+		if minTicks = ticks + 1; len(picture.Data) > 0 {
+			i.writtenFrames[&picture.Data[0]] = true
+		}
 	}
 	for len(pending) > 0 {
 		pending = writeAudioGroup(writer, pending)

@@ -43,43 +43,38 @@ func IndexNALUnits(segment []byte) NALUnits {
 	return units
 }
 
-// BuildSourceFile returns the source file of an Input from LoadAll. segments has the transport stream of each rendition.
-func (i *Input) BuildSourceFile(segments map[media.Track][]byte) []byte {
+// BuildSourceFile returns the source file of an Input from LoadAll. It refers to the earlier results of BuildSegment.
+func (i *Input) BuildSourceFile() []byte {
 	slots := maps.Clone(i.slots)
 	maps.DeleteFunc(slots, func(key media.PartKey, slot Slot) bool {
 		return slot.Payload == nil || !containsIndex(i.plan.Entries, key.Index)
 	})
-	return encodeSourceFile(slots, segments)
+	return encodeSourceFile(slots, i.writtenFrames)
 }
 
-func encodeSourceFile(slots map[media.PartKey]Slot, segments map[media.Track][]byte) []byte {
+func encodeSourceFile(slots map[media.PartKey]Slot, writtenFrames map[*byte]bool) []byte {
 	file, body := []byte(sourceMagic), []byte(nil)
-	var units NALUnits
-	unitTrack := media.TrackIndex
 	for _, key := range slices.SortedFunc(maps.Keys(slots), func(a, b media.PartKey) int {
 		return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
 	}) {
-		if key.Track != unitTrack {
-			units, unitTrack = IndexNALUnits(segments[key.Track]), key.Track
-		}
 		slot := slots[key]
 		file = wire.AppendBool(binary.AppendUvarint(append(file, byte(key.Track)), key.Index), slot.Err == nil)
-		body = appendBody(body[:0], slot.Payload, units)
+		body = appendBody(body[:0], key.Track, slot.Payload, writtenFrames)
 		file = wire.AppendBytes(binary.BigEndian.AppendUint64(file, media.HashPayload(slot.Payload)), body)
 	}
 	return file
 }
 
-func appendBody(body, payload []byte, units NALUnits) []byte {
+func appendBody(body []byte, track media.Track, payload []byte, writtenFrames map[*byte]bool) []byte {
 	var frames []media.Frame
-	if len(units) > 0 {
+	if track.IsVideo() {
 		frames, _ = media.DecodeFrames(nil, payload) // A payload without frames is all literal.
 	}
 	for _, frame := range frames {
 		for unit := range bitstream.NALUnits(frame.Data) {
-			if hash := xxhash.Sum64(unit); bytes.Equal(units[hash], unit) {
+			if writtenFrames[&frame.Data[0]] && len(unit) >= minReferencedSize && mpegts.PreservesNALUnit(unit) {
 				literal, rest, _ := bytes.Cut(payload, unit)
-				body, payload = binary.BigEndian.AppendUint64(wire.AppendBytes(body, literal), hash), rest
+				body, payload = binary.BigEndian.AppendUint64(wire.AppendBytes(body, literal), xxhash.Sum64(unit)), rest
 			}
 		}
 	}
