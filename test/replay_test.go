@@ -255,6 +255,10 @@ func TestS3ArchiveCatchesUpAfterAnOutageLongerThanRetention(t *testing.T) {
 	require.NoError(t, store.process.Signal(syscall.SIGSTOP))
 	publisher, saved := startAcknowledgedHost(t, running, createChannel(t, running, "auction", "east"))
 	show := waitForShows(t, running, "auction", hasOneShow)[0]
+	// The first replica misses most of the show, and returns as the cataloger after the deletion.
+	first := findRegionalNode(running, "east").Name
+	waitForShowLength(t, show, 1)
+	require.NoError(t, running.Kill(t.Context(), first))
 	waitForShowLength(t, show, 5)
 	require.NoError(t, publisher.stop())
 	require.Greater(t, sumMetric(t, []launcher.Node{findRegionalNode(running, "west")}, "livedge_archive_lag_seconds"), 15.0)
@@ -262,6 +266,8 @@ func TestS3ArchiveCatchesUpAfterAnOutageLongerThanRetention(t *testing.T) {
 	require.False(t, waitForShows(t, running, "auction", hasOneEndedShow)[0].Archive.IsComplete)
 	// What the archive lacks at a deletion still reaches it.
 	api.call(204, "DELETE /v1/channels/auction", "")
+	require.NoError(t, running.Restart(t.Context(), first, launcher.DiskIntact))
+	require.NoError(t, running.WaitUntilReady(t.Context(), first))
 	require.NoError(t, store.process.Signal(syscall.SIGCONT))
 
 	require.Equal(t, "s3://shows/archive/auction/"+show.ID+"/index.m3u8", waitForArchiveWebhook(t, notifications)["archive_url"])

@@ -43,9 +43,9 @@ func (s *Service) ReadLocal(key media.PartKey) []byte {
 }
 
 // ReadDeleted returns what the disk still has of a slot of a deleted channel, or nil. It may not have been saved.
-func (s *Service) ReadDeleted(key media.PartKey) []byte {
+func (s *Service) ReadDeleted(key media.PartKey) (payload []byte, epoch uint64) {
 	record, _ := s.store.Read(key)
-	return record.Payload
+	return record.Payload, record.Epoch
 }
 
 // ScanFrom iterates over the saved records from index on, in every generation of channel's record in the directory.

@@ -48,6 +48,7 @@ var Permissions = transport.Permissions{
 		"ingest.ListArchivedEvents":  regionalRoles,
 		"shows.exchange.v1":          regionalRoles,
 		"shows.list_copies.v1":       regionalRoles,
+		"shows.read_deleted.v1":      regionalRoles,
 		"shows.list.v1":              apiRoles,
 		"shows.add_audience.v1":      mediaRoles,
 		"shows.read_file.v1":         edgeRoles,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
 
@@ -90,7 +91,7 @@ func (c *channel) wake() {
 	c.dormantUntil.Store(0)
 }
 
-// getRecord returns the channel's record. That of a deleted channel has only its last replicas.
+// getRecord returns the channel's record. That of a deleted channel has only its last replicas, and its deletion as EndedAt.
 func (c *channel) getRecord() *cluster.Channel {
 	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
 	if !record.Deleted && record.Revision > 0 && newChannelKey(&record) == c.key {
@@ -98,7 +99,7 @@ func (c *channel) getRecord() *cluster.Channel {
 	}
 	tombstone := &cluster.Channel{ID: c.key.ID, Deleted: true}
 	if deletion := record.LastDeletion; deletion != nil && deletion.Generation >= c.key.FirstGeneration {
-		tombstone.Generation, tombstone.Replicas = deletion.Generation, deletion.Replicas
+		tombstone.Generation, tombstone.Replicas, tombstone.EndedAt = deletion.Generation, deletion.Replicas, deletion.Time
 	}
 	return tombstone
 }
@@ -109,7 +110,13 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	isListed := slices.Contains(record.Replicas, s.env.Self.Name)
 	status := s.log.GetLogStatus(c.key.ID)
 	hasEntriesFrom := func(index uint64) bool {
-		return !record.Deleted && (status.Last != nil && status.Last.Index >= index || media.GenerationOf(index) < record.Generation)
+		if record.Deleted {
+			payload, _ := s.log.ReadDeleted(media.PartKey{Channel: c.key.ID, Index: index})
+			latest := c.catalog.GetLatest()
+			// A tentative entry of a replica that was away can follow the end that the others have archived.
+			return payload != nil && (latest == nil || !latest.IsSettled(s.now()) || s.now().Sub(record.EndedAt) < deletionWait)
+		}
+		return status.Last != nil && status.Last.Index >= index || media.GenerationOf(index) < record.Generation
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -244,7 +251,10 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 			}
 		}
 		status := s.log.GetLogStatus(c.key.ID)
-		nextIndex := c.addLocalRecords(record)
+		nextIndex, err := c.addNextRecords(ctx, record)
+		if err != nil {
+			return err
+		}
 		c.update(func() {
 			show := c.catalog.GetLatest()
 			isOverdue = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > s.env.Config.ReconnectWindow+endGracePeriod
@@ -266,26 +276,25 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 	})
 }
 
-// addLocalRecords returns the index of the first entry that this node's disk lacks.
-func (c *channel) addLocalRecords(record *cluster.Channel) uint64 {
+// addNextRecords adds the consecutive entries on this node's disk, or of a deleted channel on any disk. It returns the index after them.
+func (c *channel) addNextRecords(ctx context.Context, record *cluster.Channel) (uint64, error) {
 	key := media.PartKey{Channel: c.key.ID}
 	for c.update(func() { key.Index = c.catalog.NextIndex }); ; key.Index++ {
-		saved, err := media.DecodeIndexRecord(c.readLocal(record, key))
-		if err == nil {
+		var payload []byte
+		var err error
+		if !record.Deleted {
+			payload = c.service.log.ReadLocal(key)
+		} else if payload, err = c.readDeleted(ctx, record, key); errors.Is(err, replica.ErrUnknown) {
+			return 0, err
+		}
+		if saved, err := media.DecodeIndexRecord(payload); err == nil {
 			c.addRecord(record, saved)
 		} else if generation := media.GenerationOf(key.Index); record.Deleted && generation < record.Generation {
 			key.Index = media.FirstIndex(generation+1) - 1
 		} else {
-			return key.Index
+			return key.Index, nil
 		}
 	}
-}
-
-func (c *channel) readLocal(record *cluster.Channel, key media.PartKey) []byte {
-	if record.Deleted {
-		return c.service.log.ReadDeleted(key)
-	}
-	return c.service.log.ReadLocal(key)
 }
 
 func (c *channel) addRecord(record *cluster.Channel, saved *media.IndexRecord) {

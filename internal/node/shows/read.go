@@ -33,12 +33,18 @@ func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.
 	reads.SetLimit(maxConcurrentReads)
 	for position, key := range keys {
 		slot := &slots[position]
-		if slot.Payload = c.readLocal(record, key); slot.Payload != nil {
-			continue
+		if !record.Deleted {
+			if slot.Payload = c.service.log.ReadLocal(key); slot.Payload != nil {
+				continue
+			}
 		}
 		reads.Go(func() error {
-			if slot.Err = replica.ErrRemoved; !record.Deleted {
+			if !record.Deleted {
 				slot.Payload, slot.Err = c.service.reader.ReadPart(ctx, key)
+			}
+			// The replicas may also have learned of a deletion during that read.
+			if latest := c.getRecord(); latest.Deleted {
+				slot.Payload, slot.Err = c.readDeleted(ctx, latest, key)
 			}
 			// Replicas that have restarted since a slot expired may call it absent.
 			if slot.Payload == nil && errors.Is(slot.Err, replica.ErrAbsent) && c.service.archive != nil {

@@ -21,10 +21,11 @@ import (
 
 // Every method takes JSON, and travels as Bulk if it is large.
 const (
-	methodExchange   = "shows.exchange.v1"
-	methodListCopies = "shows.list_copies.v1"
-	methodList       = "shows.list.v1"
-	methodAudience   = "shows.add_audience.v1"
+	methodExchange    = "shows.exchange.v1"
+	methodListCopies  = "shows.list_copies.v1"
+	methodReadDeleted = "shows.read_deleted.v1"
+	methodList        = "shows.list.v1"
+	methodAudience    = "shows.add_audience.v1"
 	// methodReadFile and methodReadThumbnail return a File.
 	methodReadThumbnail = "shows.read_thumbnail.v1"
 	methodReadFile      = "shows.read_file.v1"
@@ -96,6 +97,7 @@ func (s *Service) serveCalls() {
 		return json.Marshal(response)
 	})
 	serve(s, methodListCopies, s.handleListCopies)
+	serve(s, methodReadDeleted, s.handleReadDeleted)
 	serve(s, methodAudience, s.handleAudience)
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)

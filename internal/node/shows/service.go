@@ -54,7 +54,7 @@ const (
 type Log interface {
 	GetLogStatus(channel string) replica.LogStatus
 	ReadLocal(key media.PartKey) []byte
-	ReadDeleted(key media.PartKey) []byte
+	ReadDeleted(key media.PartKey) (payload []byte, epoch uint64)
 	Observe(replica.Observer)
 	SetExpiryHold(getHold func() (from time.Time, isHeld bool))
 }
