@@ -58,7 +58,7 @@ func BenchmarkWriters(b *testing.B) {
 	b.Run("own", func(b *testing.B) {
 		b.SetBytes(frameCount * frameSize)
 		for accessUnit := bitstream.AppendNALUnit(nil, unit); b.Loop(); {
-			writer := NewWriter(nil, frameCount * frameSize)
+			writer := NewWriter(nil, frameCount*frameSize)
 			for index := range int64(frameCount) {
 				writer.WriteVideo(3000*index, 3000*index, false, accessUnit)
 			}
