@@ -32,22 +32,23 @@ import (
 var rejoinCount = flag.Int("rejoins", 1000, "number of rejoins in TestPlayerStaysAlignedInALongShow with -measure")
 
 // videoGate is a proxy in front of an edge that can interrupt the push responses with video.
-// Its sessions do not offer adaptation, so that video has responses of its own.
+// Without edgeAdapts, its sessions do not offer adaptation, so that video has responses of its own.
+// With it, the response that replaces an interrupted one starts without video, which the edge then brings back.
 type videoGate struct {
 	url string
 	// open is done while video is interrupted.
-	open  atomic.Pointer[context.Context]
-	close context.CancelFunc
+	open   atomic.Pointer[context.Context]
+	cancel atomic.Pointer[context.CancelFunc]
 }
 
-func startVideoGate(t *testing.T, edgeURL string) *videoGate {
+func startVideoGate(t *testing.T, edgeURL string, edgeAdapts bool) *videoGate {
 	t.Helper()
 	target, err := url.Parse(edgeURL)
 	require.NoError(t, err)
 	gate, forward := new(videoGate), httputil.NewSingleHostReverseProxy(target)
 	forward.ErrorLog = log.New(io.Discard, "", 0)
 	forward.ModifyResponse = func(response *http.Response) error {
-		if !strings.HasSuffix(response.Request.URL.Path, "/session") {
+		if edgeAdapts || !strings.HasSuffix(response.Request.URL.Path, "/session") {
 			return nil
 		}
 		body, err := io.ReadAll(response.Body)
@@ -59,7 +60,14 @@ func startVideoGate(t *testing.T, edgeURL string) *videoGate {
 	gate.reopen(t)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		request.Header.Del("Accept-Encoding")
-		if strings.HasPrefix(request.URL.Query().Get("tracks"), "v") {
+		query := request.URL.Query()
+		if query.Has("adapt") && (*gate.open.Load()).Err() != nil {
+			query.Set("tracks", "audio")
+			query.Del("video_from")
+			request.URL.RawQuery = query.Encode()
+			gate.reopen(t)
+		}
+		if strings.HasPrefix(query.Get("tracks"), "v") || query.Has("adapt") {
 			ctx, cancel := context.WithCancel(*gate.open.Load())
 			defer context.AfterFunc(request.Context(), cancel)()
 			defer cancel()
@@ -73,10 +81,14 @@ func startVideoGate(t *testing.T, edgeURL string) *videoGate {
 }
 
 func (g *videoGate) reopen(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	g.open.Store(&ctx)
-	g.close = cancel
+	if open := g.open.Load(); open == nil || (*open).Err() != nil {
+		ctx, cancel := context.WithCancel(t.Context())
+		g.cancel.Store(&cancel)
+		g.open.Store(&ctx)
+	}
 }
+
+func (g *videoGate) close() { (*g.cancel.Load())() }
 
 // rejoin withholds video with interrupt until the page plays audio only, and returns
 // the time of resume and the first frameCount pictures that follow.
@@ -98,7 +110,7 @@ func TestPlayerResumesVideoBetweenKeyframes(t *testing.T) {
 	startHost(t, running, channel, func(options *host.Options) {
 		options.Source.KeyframeInterval, options.Source.StartTime = keyframeInterval, started
 	})
-	gate, tab := startVideoGate(t, running.InSite("west-1")[0].HTTPURL), startBrowser(t)
+	gate, tab := startVideoGate(t, running.InSite("west-1")[0].HTTPURL, false), startBrowser(t)
 	reference := tab.openWatchPage(gate.url, "").Frames[0]
 	for range chooseLength(1, 10) {
 		// An edge serves a keyframe for less than 5 s, so the interruption starts just after one.
@@ -127,6 +139,11 @@ func measureAudioLead(frame shownFrame, marks []float64, start, period float64) 
 // TestPlayerStaysAlignedInALongShow compresses an 8-hour show: its timeline starts at 8 hours,
 // and with -measure the audio clock gains in 1,000 rejoins what 150 ppm gain in 8 hours.
 func TestPlayerStaysAlignedInALongShow(t *testing.T) {
+	t.Run("the edge selects", func(t *testing.T) { checkAlignmentInALongShow(t, true) })
+	t.Run("the player selects", func(t *testing.T) { checkAlignmentInALongShow(t, false) })
+}
+
+func checkAlignmentInALongShow(t *testing.T, edgeAdapts bool) {
 	const (
 		sampleRate, markInterval, clockErrorPPM = 44100, 16, 3000
 		showLength, showDrift                   = 8 * time.Hour, 8 * time.Hour * 150 / 1_000_000
@@ -146,7 +163,7 @@ func TestPlayerStaysAlignedInALongShow(t *testing.T) {
 		options.Source.StartTime, options.Source.AudioMarkInterval = started, markInterval
 		options.IsSuspended = func(track media.Track) bool { return track.IsVideo() && isSuspended.Load() }
 	})
-	gate, tab := startVideoGate(t, running.InSite("west-1")[0].HTTPURL), startBrowser(t)
+	gate, tab := startVideoGate(t, running.InSite("west-1")[0].HTTPURL, edgeAdapts), startBrowser(t)
 	require.Greater(t, tab.openWatchPage(gate.url, "").Frames[0].MediaTime, float64(showLength.Milliseconds()))
 
 	var rejoins [][]shownFrame

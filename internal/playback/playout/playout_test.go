@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -272,6 +273,27 @@ func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
 	})
 }
 
+// newLongFixture returns a fixture with 280 ms of buffer.
+func newLongFixture() *fixture {
+	f := new(fixture)
+	f.Buffer = New(f, 780*time.Millisecond)
+	f.IsLive = true
+	return f
+}
+
+func TestLatePartsWithinAMinimumDelayAddNoDelay(t *testing.T) {
+	f := newLongFixture()
+	f.receivePaced(300, func(index uint64) time.Duration {
+		if index%15 == 14 {
+			return arrivalAge + 120*time.Millisecond
+		}
+		return arrivalAge
+	})
+	for _, span := range f.audio {
+		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+	}
+}
+
 func TestAnnouncedHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
 	runWithEachRelease(t, func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration) {
 		f := createFixture()
@@ -301,9 +323,7 @@ func (f *fixture) receiveWithUnannouncedPause() {
 }
 
 func TestUnannouncedPauseDoesNotStallWithAMinimumDelay(t *testing.T) {
-	f := new(fixture)
-	f.Buffer = New(f, 780*time.Millisecond)
-	f.IsLive = true
+	f := newLongFixture()
 	f.receiveWithUnannouncedPause()
 	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
 	for _, span := range f.audio[60:] {
@@ -321,23 +341,44 @@ func TestUnannouncedPauseDoesNotStall(t *testing.T) {
 	})
 }
 
-func TestDelayIsNormalSoonAfterAFault(t *testing.T) {
+// playThroughJitter returns the audio that plays after 20 s with up to 400 ms of jitter, each span with the time since then.
+func (f *fixture) playThroughJitter(seed uint64) iter.Seq2[time.Duration, Span] {
+	const firstFaultIndex, faultEndIndex = 50, 150
+	random := rand.New(rand.NewPCG(seed, 5))
+	f.receivePaced(250, func(index uint64) time.Duration {
+		if index >= firstFaultIndex && index < faultEndIndex {
+			return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
+		}
+		return arrivalAge
+	})
+	return func(yield func(time.Duration, Span) bool) {
+		for _, span := range f.audio {
+			if !yield(span.Start-faultEndIndex*partDuration-arrivalAge, span) {
+				return
+			}
+		}
+	}
+}
+
+func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
+	for seed := range uint64(200) {
+		for recovered, span := range newLongFixture().playThroughJitter(seed) {
+			if recovered >= 5*time.Second {
+				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+			}
+		}
+	}
+}
+
+// A short buffer has 180 to 230 ms more to catch up.
+func TestShortDelayReturnsSoonAfterAFault(t *testing.T) {
 	runWithEachRelease(t, func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration) {
-		const firstFaultIndex, faultEndIndex = 50, 150
 		for seed := range uint64(200) {
-			f, random := createFixture(), rand.New(rand.NewPCG(seed, 5))
-			f.receivePaced(250, func(index uint64) time.Duration {
-				if index >= firstFaultIndex && index < faultEndIndex {
-					return arrivalAge + time.Duration(random.Int64N(int64(400*time.Millisecond)))
-				}
-				return arrivalAge
-			})
-			for _, span := range f.audio {
-				recovered := span.Start - faultEndIndex*partDuration - arrivalAge
+			for recovered, span := range createFixture().playThroughJitter(seed) {
 				if recovered >= 5*time.Second {
 					require.Less(t, span.Delay, 830*time.Millisecond, "seed %d: delay of part %d", seed, span.Index)
 				}
-				if recovered >= 7*time.Second {
+				if recovered >= 6*time.Second {
 					require.InDelta(t, expectedDelay.Milliseconds(), span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
 				}
 			}
