@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -62,4 +63,11 @@ func TestCollapseKeepsTheEdgesChoice(t *testing.T) {
 	require.Less(t, session.findLongestSilence(), time.Second, chart)
 	require.Regexp(t, `0{5}$`, chart)
 	require.Equal(t, 2, session.pushCount, "one response replaces the blocked one, and brings the video back")
+}
+
+func TestCollapseSilencesAtMost300Milliseconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-15", func(t *testing.T) {
+		session, chart := playOverTCP(t, 100*time.Millisecond, 10*time.Second, scenario.BandwidthStep{Kbps: 20_000}, scenario.BandwidthStep{At: 5 * time.Second, Kbps: 150})
+		require.LessOrEqual(t, session.findLongestSilence(), 300*time.Millisecond, chart)
+	})
 }
