@@ -38,6 +38,10 @@ The tester's rates for 3f67d85's code cover whole repairs, and are the fairer ba
 The last two runs are the only ones of the final code. Live media took more CPU time in them, the p99 before the repair had fallen to 560 ms, and some second had a stall, although no promise was violated. They do not separate the repair from the follower's restart, which lengthens saves by itself. **The limit on the p99 is therefore not shown for the smaller buffer.**
 The three cores were 57 to 84% busy during those repairs, against 25 to 55% before them, so the CPU is the nearest limit, but repair got only about half of what live media left. One short run held 230 to 270 MB/s for two seconds. No machine with cores for each node was measured, nor a capped link or a slow disk.
 
+### On an idle machine
+
+With 16 idle cores for each cluster, the final code copied 294 MB/s at full payload and 86 MB/s at reduced payload, which is 11 and 22 times the tester's rates. No viewer stalled. The p99 of the worst second rose by 31 and 64 ms, so **the second row misses the limit of 50 ms by 14 ms**. That second includes the follower's restart. The mean time to save a part rose by 10 and 4 ms. Each is one run.
+
 ## What each change gained
 
 With the tester's script, 120 channels and 30 s of history:
@@ -54,7 +58,7 @@ The sources' lag, and not their CPU time, had limited the first: a goroutine kee
 - **A baseline that is the minimum of the last 40 s**, as in LEDBAT. The controller holds the delay at baseline plus budget, so each period added the budget again. A test of five minutes showed the rate doubling. A baseline now rises only while repair is idle or at its least rate. The window's latency had the same flaw, and now comes from the link.
 - **Wrong guess: one thread.** We believed that regional nodes ran on one thread, and wrote a reservation of two more. They had all three, and it gave 43 against 41 MB/s. It was deleted. Regional nodes have since begun to vary their threads, and the reservation was not tried again.
 - **A lag budget of 10 ms** was no faster, and broke the limit on the p99. The machine was busier in those runs, so the comparison is not clean.
-- **Ranges in the cluster simulation.** With them, `TestEveryChannelKeepsItsAudioOnOverloadedNodes/0.1` has an audio gap of 2.8 s at its seed. Over 80 seeds, the gap passed 2 s in 8 without ranges and in 12 with them, and its mean was 1.19 and 1.16 s. So the overload has that weakness either way, and 80 seeds do not show whether ranges add to it. Holding repair below the capacity of the last saturation lowered the time out of budget from 7.7 to 7.1 in 20 seeds, against 6.4 without ranges, and did not fix the seed. The cluster simulation still copies single slots. The replication and frame simulations use ranges.
+- **Ranges in the cluster simulation.** With them, `TestEveryChannelKeepsItsAudioOnOverloadedNodes/0.1` has an audio gap of 2.8 s at its seed. Over 80 seeds, the gap passed 2 s in 8 without ranges and in 12 with them, and its mean was 1.19 and 1.16 s. So the overload has that weakness either way, and 80 seeds do not show whether ranges add to it. Holding repair below the capacity of the last saturation lowered the time out of budget from 7.7 to 7.1 in 20 seeds, against 6.4 without ranges, and did not fix the seed. The weakness was [a move to a node that only looked idle](overload-recovery.md#with-streaming). With that fixed, the cluster simulation uses ranges too.
 
 ## Start time and memory
 
@@ -66,3 +70,5 @@ The sources' lag, and not their CPU time, had limited the first: a goroutine kee
 | 1 hour | 6.3 s | 217 MB | 3.5 µs, 120 bytes |
 
 Both are linear, so nothing was changed. A fifth of the time is a second decoding of each table, for the check of truncation. This measures the part log and the state machine, and not a whole node with its catch-up and first scrub.
+
+`BenchmarkRestart` then measured a whole node: ten times the history doubled the time until it was ready, from 1.0 to 2.0 s, and raised its memory from 177 to 308 MB. That is about 280 bytes of resident memory for each of 470,000 further parts, twice the retained heap above, as the collector's headroom explains.

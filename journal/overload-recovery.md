@@ -94,3 +94,43 @@ At 120% nothing was shed in one run, because a throttled process batches more an
 - A host of version 1 has its live video behind its backlog in one connection. Reading and dropping the backlog would keep that video live, but the host resends only after a
   reconnect, and then everything.
 - With a fifth of the CPU time, nodes cannot carry even the audio, which takes about a quarter.
+
+## With streaming
+
+On an idle 32-core machine, with six scenarios side by side, no `recovery-*` scenario passed. All but the one with whole cores had late viewers even before their fault.
+
+| Change | Why | Gain |
+|---|---|---|
+| Chunks resume only while all work takes under 70% | The estimate of the live load is a lower bound, so chunks resumed on top of a backlog. A sample showed the share rise from 0 to 0.9 at 85% load, and then shedding | Not measured alone |
+| A node that sheds video ends all chunks at once | Chunks ran for 2 s into a saturation | `regional-overload` in the simulation: seeds with an audio gap over 2 s fell from 2 to 0 of 12. After the next changes, 2 of 24 had one again |
+| Background work stops while a node above 75% is late | The halving on lag applied to a limit of 1,000 parts a second, which was never the binding one | None seen: the seed that failed still failed |
+| Background work gets a third, not half, of what is left | Nodes at 90% ran at 98% | Simulated `recovery-pause` at 90%: seeds with late viewers fell from 3 to 0 of 8. The backlog drains about half as fast |
+| No optional origin in the 2.5 s after a lag of 25 ms | Peers shed towards a late node, so it looked idle. One took five origins at a lag of 13 ms, and went silent | 24 seeds of `regional-overload`: mean longest gap from 0.94 to 0.44 s, over 2 s from 2 to 0, most starts of a channel from 4 to 2 |
+
+With all five, `recovery-whole-cores` had one late second, the third after the fault, where it had had 14 up to the 34th. Its 81 unexplained gaps were gone.
+
+### The machine's memory
+
+The second measurement ran eight clusters at once. Each was almost clean until about 93 s, and all had late viewers from then on:
+
+| Variant of `recovery-starvation` | Late seconds after the recovery |
+|---|---|
+| Default | 93 to 97, 101 to 105, 109 |
+| Viewers take whole parts | 93 to 109 |
+| `GOGC=100` | 94 to 99, 103 to 109 |
+| Chunks end at 65% and resume at 55% | 94, 99 to 109 |
+
+So neither streaming nor the collector is the cause, which were our two guesses. The build had written to 50 GB of memory beforehand, and that lengthened it by 117 s: memory that this virtual machine uses for the first time costs at least 2.3 s a gigabyte.
+A node writes 21 MB/s to tmpfs, so that is 0.05 to 0.07 of its 0.38 cores. Eight clusters pass 50 GB at about that time, and the nodes' use rose from 0.27 to 0.33 cores. The first measurement had no such preparation, and was late from its first second.
+This fits, but no run has confirmed it. Such a node is at 85 to 90% of its cores, and not at the 70% of the target.
+
+### A starved machine
+
+A `rolling-restart` under 49% steal had [ended with 102,497 frames unacknowledged](full-size-runs-with-streaming.md), but its starvation never ended. We ran it with 12 channels and 90 viewers on three cores, of which busy loops at the highest priority took three quarters from 15 to 105 s.
+
+| Viewers | Frames unacknowledged | All viewers late until | Later seconds with over 1% |
+|---|--:|--:|---|
+| Streaming | 0 of 267,944 | 110 s at most | 11, with at most 13% |
+| Whole parts | 0 of 267,955 | 108 s at most | 6, with at most 40% |
+
+The cluster recovers either way, and nothing was changed for it. The later seconds coincide with the scenario's restarts on a machine with steal of its own.

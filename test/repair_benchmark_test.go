@@ -121,7 +121,7 @@ func benchmarkRepair(b *testing.B, channelCount int, ladder []int) {
 		}
 		return worst
 	}
-	// The mean time from the creation of an entry until it is saved has no pbenchmarkTopology buffer to hide a delay.
+	// The mean time from the creation of an entry until it is saved has no playout buffer to hide a delay.
 	getSaveTime := func(start, end map[string]float64) float64 {
 		const sum, count = `livedge_replica_save_seconds_sum{log="media"}`, `livedge_replica_save_seconds_count{log="media"}`
 		return 1000 * (end[sum] - start[sum]) / (end[count] - start[count])

@@ -50,3 +50,5 @@ The show continues in a new generation, and single parts stay readable. An unkno
 | The registry or a spare records each election | Its silence proves nothing unless elections wait for it, and failover must work without it |
 | The host states its last acknowledgement | b and c may have saved bids, or another host's frames |
 | Serve ranges that end well before a's last entry | After a backward clock step, c's entries can be in such a range. The absence of a part also needs two replicas, so a range with a hold entry would still fail |
+| A witness in the machine's memory, such as a file on tmpfs with the position of the last flush | It would prove an intact disk after the crash of a process, and not after a reboot. It must also vouch for what no disk has: exclusions, seals and the list of missing slots. That is a second way for a node to regain its vote, where a mistake loses acknowledged media, to replace a 503 |
+| Exclude a silent replica after 3 s | The window shrinks to 5 s, and the expected failure stays. Every restart and short partition would exchange a snapshot of each stream, during the failover |

@@ -21,6 +21,6 @@ func TestRestartForgetsTheStreamOfADeletedChannel(t *testing.T) {
 	f.waitUntil(func() bool {
 		service.mutex.Lock()
 		defer service.unlock()
-		return !service.machine.HasStream(replication.StreamID{Channel: testChannel, Generation: 1})
+		return service.hasBaseline && !service.machine.HasStream(replication.StreamID{Channel: testChannel, Generation: 1})
 	})
 }
