@@ -71,4 +71,4 @@ The sources' lag, and not their CPU time, had limited the first: a goroutine kee
 
 Both are linear, so nothing was changed. A fifth of the time is a second decoding of each table, for the check of truncation. This measures the part log and the state machine, and not a whole node with its catch-up and first scrub.
 
-`BenchmarkRestart` then measured a whole node: ten times the history doubled the time until it was ready, from 1.0 to 2.0 s, and raised its memory from 177 to 308 MB. That is about 280 bytes of resident memory for each of 470,000 further parts, twice the retained heap above, as the collector's headroom explains.
+`BenchmarkRestart` then measured a whole node: ten times the history doubled the time until it was ready, from 1.0 to 2.0 s, and raised its memory from 177 to 308 MB. That is about 280 bytes of resident memory for each of 470,000 further parts. Neither grows faster than the history, so nothing was changed.
