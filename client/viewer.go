@@ -186,6 +186,8 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 	}
 	now := v.readClock()
 	v.ladder.AudioLag = now - v.audioEndCaptured - v.lowestAudioAge
+	// A retransmission may have prolonged the session's own round trip, which later responses correct.
+	v.ladder.ObserveRoundTrips(v.clock.RoundTrip(), v.edgeRoundTrip)
 	change(now)
 	v.hedger.ObservePause(now, now-v.checkTime, time.Duration(v.readTime.Load()))
 	v.buffer.Pacer.Reserve = v.findReserve(now)

@@ -30,6 +30,8 @@ const (
 type sessionState struct {
 	// sessionTime is when the session was last requested, and fallbackTime when a slate last arrived.
 	sessionTime, fallbackTime time.Duration
+	// edgeRoundTrip is what the edge measured at the last session.
+	edgeRoundTrip time.Duration
 	// spareTime is when a spare connection was last dialled, or 0 if a stream has taken it.
 	spareTime time.Duration
 	// sessionConn is idle between the frequent refreshes of an LL-HLS viewer that lacks a track.
@@ -91,7 +93,7 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	v.buffer.Pacer.Budget = time.Duration(session.BudgetMilliseconds) * time.Millisecond
 	v.buffer.Pacer.IsImmediate = session.IsImmediate && v.acceptsChunks()
 	v.ladder.SetEdgeAdapts(session.Adapts && v.options.Protocol != ProtocolHLS)
-	v.ladder.ObserveRoundTrips(v.clock.RoundTrip(), time.Duration(session.RoundTripMicroseconds)*time.Microsecond)
+	v.edgeRoundTrip = time.Duration(session.RoundTripMicroseconds) * time.Microsecond
 	v.applyTracks(now, session)
 	v.setDegraded(session.State == push.StateDegraded)
 }

@@ -118,7 +118,7 @@ func (v *Viewer) checkStalledTransfer(now time.Duration) bool {
 }
 
 // leaveCollapsedStream closes the stream whose rendition the edge selects, if the ladder has left that rendition,
-// which it does only after a collapse of the link. The replacement gets that link to itself.
+// which it does only when audio waits behind it. The replacement gets that link to itself.
 func (v *Viewer) leaveCollapsedStream(now time.Duration) {
 	stream := v.streams.find(func(stream *viewerStream) bool {
 		return stream.role == roleActive && v.isDelegated(now, stream) && stream.video != v.selectVideo()

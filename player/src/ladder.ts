@@ -79,6 +79,7 @@ export class Ladder {
   edgeSeesLink = false;
   #delegationTime = -Infinity;
   #overloadTime: number | undefined;
+  #overrideTime = -Infinity;
   #ownDuration = MIN_OWN_DURATION;
   #renditions: Rendition[] = [];
   /** The rates of recent transfers, newest first. */
@@ -317,9 +318,10 @@ export class Ladder {
     // The edge cannot recall what it has sent into a link that has collapsed.
     const isCollapse = this.audioLag >= MAX_COLLAPSE_LAG && bandwidth < COLLAPSE_RATIO * this.#getBitrate(this.rendition);
     if (now - this.#overloadTime < MAX_EDGE_OVERLOAD && !isCollapse) return false;
-    this.#overloadTime = undefined;
-    if (!isCollapse || !this.edgeSeesLink)
+    // One overload of a link that the edge sees may be the end of an outage.
+    if (!this.edgeSeesLink || (!isCollapse && now - this.#overrideTime < CONSTRAINT_MEMORY))
       [this.#delegationTime, this.#ownDuration] = [now + this.#ownDuration, Math.min(2 * this.#ownDuration, MAX_OWN_DURATION)];
+    [this.#overloadTime, this.#overrideTime] = [undefined, now];
     return true;
   }
 

@@ -97,7 +97,7 @@ export class Router {
 
   /**
    * Closes the stream whose rendition the edge selects, unless it carries selectedVideo. The ladder
-   * leaves that rendition only after a collapse of the link, which the replacement gets to itself.
+   * leaves that rendition only when audio waits behind it. The replacement gets the link to itself.
    */
   leaveCollapsedStream(now: number, selectedVideo: number): void {
     const left = this.streams.find(({ role, maxVideo, video }) => role === "active" && maxVideo > 0 && video !== selectedVideo);

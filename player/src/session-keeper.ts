@@ -16,6 +16,8 @@ const DISTANT_ROUND_TRIP = 150;
 export class SessionKeeper {
   /** The index from which the tracks may differ from the last session's, and when the viewer noticed. */
   trackChange: { index: number; time: number } | undefined;
+  /** What the edge measured at the last session. */
+  edgeRoundTrip = 0;
   /** When the last session was requested or applied. */
   #time = 0;
   /** When the first session arrived during the latest silence of all streams. */
@@ -44,7 +46,7 @@ export class SessionKeeper {
   }
 
   #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate, round_trip_us }: Session): void {
-    this.viewer.ladder.observeRoundTrips(this.options.source.clock.roundTrip, (round_trip_us ?? 0) / 1000);
+    this.edgeRoundTrip = (round_trip_us ?? 0) / 1000;
     this.viewer.ladder.edgeAdapts =
       adapts === true && this.viewer.protocol !== "hls" && this.options.source.clock.roundTrip < DISTANT_ROUND_TRIP;
     this.options.playout.pacer.budget = budget_ms ?? 0;

@@ -106,6 +106,8 @@ export class Viewer implements RouterHost {
   update(now: number): void {
     const { playout } = this.#options;
     if (!this.#isClosed) {
+      // A retransmission may have prolonged the session's own round trip, which later responses correct.
+      this.ladder.observeRoundTrips(this.#options.source.clock.roundTrip, this.sessions.edgeRoundTrip);
       this.video.checkAdaptation(now);
       if (this.sessions.isPushBlocked(now)) {
         [this.protocol, this.ladder.edgeAdapts] = ["hls", false];

@@ -114,6 +114,8 @@ type Ladder struct {
 	// edgeSeesLink is true if no proxy is between them.
 	edgeAdapts, edgeSeesLink                  bool
 	delegationTime, overloadTime, ownDuration time.Duration
+	// overrideTime is when the ladder last left the edge's rendition.
+	overrideTime time.Duration
 
 	renditions []Rendition
 	// current is lower than requested while the edge substitutes it.
@@ -141,7 +143,7 @@ func New(initialBandwidth int) Ladder {
 	ladder := Ladder{
 		current: AudioOnly, requested: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
 		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never,
-		delegationTime: never, overloadTime: never, ownDuration: minOwnDuration,
+		delegationTime: never, overloadTime: never, overrideTime: never, ownDuration: minOwnDuration,
 	}
 	ladder.throughput.initial = math.Inf(1)
 	if initialBandwidth > 0 {
@@ -461,9 +463,11 @@ func (l *Ladder) overrideEdge(now time.Duration, bandwidth float64) bool {
 	if now-l.overloadTime < maxEdgeOverload && !isCollapse {
 		return false
 	}
-	if l.overloadTime = never; !isCollapse || !l.edgeSeesLink {
+	// One overload of a link that the edge sees may be the end of an outage.
+	if !l.edgeSeesLink || !isCollapse && now-l.overrideTime < constraintMemory {
 		l.delegationTime, l.ownDuration = now+l.ownDuration, min(2*l.ownDuration, maxOwnDuration)
 	}
+	l.overloadTime, l.overrideTime = never, now
 	return true
 }
 
