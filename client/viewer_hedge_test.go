@@ -48,6 +48,8 @@ func TestViewerStaysWhenEveryEdgeLacksMedia(t *testing.T) {
 
 func TestViewerBacksOffDuringALongOriginOutage(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
+		// Unlike an edge, the mock sends its backlog's audio behind the video, so under a cap a hedge could overtake it.
+		v.lastMile.SetProfile(newLastMileProfile(0))
 		v.play(5 * time.Second)
 		assert.LessOrEqual(t, v.countDials(func() { v.suspendOrigin(20 * time.Second) }), int64(7))
 		v.finish(5 * time.Second)

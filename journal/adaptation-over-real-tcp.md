@@ -25,6 +25,7 @@ The rows are from the model, at 10% of the viewers unless they say otherwise. On
 | Slow start then caused false steps down in joins, which the pacing made permanent | The first four round trips are only a lower bound, and pacing needs a queue in the round trip | Bitrate 80.6 to 82.9% |
 | After a collapse, lost packets hide the trickle that the player waited for | It judges a slow transfer again on its timer, from 200 ms of lag and not 350 | From 20 Mbit/s to 150 kbit/s at 40 ms: median silence 672 to 341 ms |
 | Padding filled the window, so video waited during each probe | The window follows the probe | 0.60 to 0.50% out of budget, which is within the noise. It fixed a step up that was undone at once |
+| About one weak session in 2,000 still had a silence of 3 to 5 s. Each traced one was in the player's own ladder, after an outage or a lost packet of the session | One overload does not end the delegation, and later responses correct the viewer's round trip | The longest silence in 14 runs of 460 weak sessions was 1.4 s |
 
 Over the kernel's TCP, before and after: bitrate 73.5 and 80.4%, out of budget 1.42 and 0.43%, sessions over the switch limit 12.6 and 2.3%, longest silence 2.2 and 0.4 s. Those are single runs, at 8 and 6% of the viewers.
 
@@ -41,7 +42,6 @@ Over the kernel's TCP, before and after: bitrate 73.5 and 80.4%, out of budget 1
 
 - **The first frame is 540 to 570 ms, not 480.** Three round trips take 225 ms, the session's burst 40 ms, and the first part about 175 ms at the headroom that 80% of the bitrate allows. A third of the joins need more than one part, because their keyframe is too old to play. Starting on the lowest rendition reaches 490 ms, and misses the bitrate.
 - **A collapse still silences 340 ms or more.** Detection, the link's queue and two round trips exceed the buffer. A connection for audio alone had none in proxy mode, but with 1,380 ms of delay, and a real queue drops its packets too.
-- One of about 1,400 weak sessions in the model's last runs still had a silence over 2 s, of 5 s. It was not traced.
 
 ## Wrong guesses
 
