@@ -31,5 +31,6 @@ thresholds:
   - {figure: delay_ms.p99, max: 142, cohort: elsewhere, host_region: dallas, from: 20s, to: 85s, baseline: &before {from: 8s, to: 20s}}
   - {figure: delay_ms.p99, max: 82, cohort: elsewhere, host_region: frankfurt, from: 20s, to: 85s, baseline: *before}
   - {figure: delay_ms.p99, max: 50, cohort: elsewhere, from: 85s, baseline: *before}
-  # A high baseline would forgive harm, so it must be within 50 ms of their minimum delay of 720 ms.
-  - {figure: delay_ms.p99, max: 770, cohort: elsewhere, from: 8s, to: 20s}
+  # A high baseline would forgive harm, so it must be within 50 ms of the longest path's 370 ms: the encoder (100), a frame (67),
+  # Frankfurt's save (91), the backhaul (10) and the player's margin (100).
+  - {figure: delay_ms.p99, max: 420, cohort: elsewhere, from: 8s, to: 20s}

@@ -54,6 +54,13 @@ viewers:
 faults:
   - {at: 40s, kind: degrade, target: region/frankfurt, delay: 150ms}
 thresholds:
+  # The two smaller sites have hardly more CPU than whole parts take.
+  - {figure: late_share, max: 0.06, cohort: cpu-750}
+  - {figure: late_share, max: 0.06, cohort: cpu-1100}
+  - {figure: delay_ms.p99, max: 1499, cohort: cpu-500}
+  - {figure: delay_ms.p99, max: 1499, cohort: cpu-600}
+  - {figure: delay_ms.p99, max: 1499, cohort: cpu-750}
+  - {figure: delay_ms.p99, max: 1499, cohort: cpu-1100}
   - {figure: placement.max_moved_share, max: 0.02}
   - {figure: placement.reversals, max: 0}
   - {figure: frames.lost, max: 0}

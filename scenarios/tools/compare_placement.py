@@ -51,7 +51,7 @@ def plot_results(results_path: str, output_path: str) -> None:
         for axis, column in zip(axes, ("late_seconds", "p50_ms")):
             values = [mean(float(row[column]) for row in rows[strategy][capacity]) for capacity in capacities]
             axis.plot(capacities, values, marker=marker, label=strategy, linewidth=2.5 if strategy == "controller" else 1.2, clip_on=False)
-    for axis, label in zip(axes, ("viewer-seconds over the channel's budget", "median delay from capture to playout, ms")):
+    for axis, label in zip(axes, ("viewer-seconds over budget", "median delay, ms")):
         axis.set(xlabel="enforced edge CPU of a site, cores", ylabel=label, xticks=sorted(rows["controller"]))
         axis.grid(alpha=0.3)
     axes[0].set_ylim(bottom=0)

@@ -26,8 +26,8 @@ const (
 	// trackCPU is the cores that an edge node takes for the parts of one track.
 	trackCPU = 1.5e-4
 	// chunkCPU is the further cost of one chunk a second on a link, and chunkWriteCPU that of one further write a second to one viewer.
-	chunkCPU      = 20e-6
-	chunkWriteCPU = 19e-6
+	chunkCPU      = 14e-6
+	chunkWriteCPU = 14e-6
 	// chunkOverheadBitrate covers the headers of a track's frames in chunks.
 	chunkOverheadBitrate = 18000
 	// bitCPU is the further cost of one bit/s.
@@ -38,8 +38,8 @@ const (
 	trackOverheadBitrate = 4000
 	// playlistBitrate is the traffic of one playlist rendered on the regional node.
 	playlistBitrate = 20000
-	// heldSeconds of media are in memory: the window and its garbage. Chunks add chunkHeldSeconds.
-	heldSeconds, chunkHeldSeconds = 10, 5
+	// heldSeconds of media are in memory: the window and its garbage.
+	heldSeconds = 9
 )
 
 // defaultStageCosts apply until a stage has been measured.
@@ -148,7 +148,7 @@ func (s *Snapshot) predictUse(site *Site, feed *Feed, served demand, form Form) 
 		}
 	}
 	use[dimensionCPU] *= site.CPUFactor
-	use[dimensionMemory] = copyCount * bitrate / 8 * (heldSeconds + streamedShare*chunkHeldSeconds)
+	use[dimensionMemory] = copyCount * bitrate / 8 * heldSeconds
 	bitrate += (videoCount+1)*trackOverheadBitrate + streamedCount*chunkOverheadBitrate
 	if cut.IsRegional(plan.StageManifest) {
 		bitrate += tracks[plan.StageManifest] * playlistBitrate

@@ -182,7 +182,7 @@ func TestWaterfallAddsUpToTheDelay(t *testing.T) {
 func TestPopularFirstFillsTheEdgeInOrderOfAudience(t *testing.T) {
 	t.Parallel()
 	s := newStreamingSimulation(t, 1.15, StrategyPopularFirst)
-	s.run(200)
+	s.run(280) // About 90 channels move, one in two rounds.
 	require.Equal(t, formFrames.withCap(0), s.plan.Lookup("ch0", "a"))
 	require.Equal(t, formAllRegional.withCap(0), s.plan.Lookup("ch99", "a"))
 }

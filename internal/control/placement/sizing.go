@@ -21,7 +21,7 @@ const (
 )
 
 // The assumed cores of a channel's three replicas: for its parts, for each bit/s of all its tracks, and for its chunks.
-const replicaChannelCPU, replicaBitCPU, replicaStreamingCPU = 0.005, 2.2e-9, 0.009
+const replicaChannelCPU, replicaBitCPU, replicaStreamingCPU = 0.005, 2.2e-9, 0.006
 
 // predictViewerCPU returns the cores that serve whole parts to viewerCount viewers, who receive egress bit/s together.
 func predictViewerCPU(viewerCount, hlsShare, egress float64) float64 {

@@ -19,8 +19,8 @@ func TestSizingAgreesWithTheMeasuredSite(t *testing.T) {
 		zipfExponent, hlsShare                                   float64
 		viewersPerCore, regionalMillicoresPerChannel, edgeMemory float64
 	}{
-		"single frames":                 {"", 1, 0.1, 732, 25, 3.3e9},
-		"whole parts":                   {StrategyAllRegional, 1, 0.1, 1516, 15.3, 2.1e9},
+		"single frames":                 {"", 1, 0.1, 896, 21.7, 2.1e9},
+		"whole parts":                   {StrategyAllRegional, 1, 0.1, 1496, 15.8, 1.9e9},
 		"single frames, uniform":        {"", 0, 0.1, 749, 23.6, 0},
 		"whole parts, uniform":          {StrategyAllRegional, 0, 0.1, 1358, 16.8, 0},
 		"single frames, half on LL-HLS": {"", 1, 0.5, 705, 24.4, 0},

@@ -26,7 +26,7 @@ func TestFixedStrategiesCapAndSteerAsTheSolverDoes(t *testing.T) {
 		}
 		require.Positive(t, steeredCount, strategy)
 		for id, assignment := range s.sites[0].active {
-			if getForm(assignment) != formFrames || strategy == StrategyAllRegional {
+			if getForm(assignment) != formFrames || strategy != StrategyPopularFirst && strategy != StrategyBudgetFirst {
 				require.Equal(t, form, getForm(assignment), "form of %s under %s", id, strategy)
 			}
 		}
@@ -43,6 +43,13 @@ func TestFixedStrategyMovesRunningFeeds(t *testing.T) {
 	for _, move := range s.moves {
 		require.Equal(t, ReasonStrategy, move.Reason)
 		require.Equal(t, formAllRegional.withCap(0), move.To)
+	}
+	s.moves, s.inputs.Policy.Strategy = nil, StrategyAllEdge
+	s.run(90)
+	require.Len(t, s.moves, 40)
+	for _, move := range s.moves {
+		require.Equal(t, ReasonStrategy, move.Reason)
+		require.Equal(t, formFrames.withCap(0), move.To)
 	}
 }
 
