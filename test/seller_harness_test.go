@@ -193,8 +193,15 @@ func listPackets(t *testing.T, recording, stream string) (times []float64, sizes
 
 // checkRecordedAudio requires sound without a gap that has each of the page's writtenCount frames once, and returns their times.
 // A browser that lacks CPU skips captured audio, and the origin fills that time with silence, which the page has not counted.
-func checkRecordedAudio(t *testing.T, recording string, writtenCount int) []float64 {
+func checkRecordedAudio(t *testing.T, running *launcher.Cluster, recording string, writtenCount int) []float64 {
 	t.Helper()
+	var description struct {
+		Gaps []struct{ Track, Cause string }
+	}
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodGet, "/v1/channels/show/recording.json", nil, &description))
+	for _, gap := range description.Gaps {
+		assert.NotEqual(t, "not_saved", gap.Cause, "a frame of track %s that the page has numbered is missing", gap.Track)
+	}
 	times, sizes := listPackets(t, recording, "a")
 	audibleCount := len(slices.DeleteFunc(sizes, func(size int) bool { return size <= len(bitstream.EncodeSilence(2)) }))
 	t.Logf("audio frames: %d written, %d recorded, %d of them audible", writtenCount, len(times), audibleCount)

@@ -150,7 +150,7 @@ func TestSellerSwitchesDevicesMutesAndHidesThePage(t *testing.T) {
 			assert.LessOrEqual(t, observer.countDiscontinuities(), 1, "only the second camera, which has another pixel format, changes the SPS")
 			recording := downloadRecording(t, running, "show", "")
 			pictureTimes, _ := listPackets(t, recording, "v")
-			audioTimes := checkRecordedAudio(t, recording, stats.WrittenFrames-len(pictureTimes))
+			audioTimes := checkRecordedAudio(t, running, recording, stats.WrittenFrames-len(pictureTimes))
 			t.Logf("%d pictures in %.1f s", len(pictureTimes), audioTimes[len(audioTimes)-1]-audioTimes[0])
 			checkTarget(t, "longest time between two pictures", 1000*findLongestInterval(pictureTimes), 500)
 			assert.Less(t, findLongestInterval(pictureTimes), 2.0)

@@ -54,7 +54,7 @@ func (s sellerShow) endAndCheckRecording(t *testing.T) {
 	pictureCount, recording := len(s.host.listPictures()), downloadRecording(t, s.running, "show", "")
 	pictureTimes, _ := listPackets(t, recording, "v")
 	assert.Len(t, pictureTimes, pictureCount, "pictures in the recording")
-	checkRecordedAudio(t, recording, stats.WrittenFrames-pictureCount)
+	checkRecordedAudio(t, s.running, recording, stats.WrittenFrames-pictureCount)
 	decodeFrames(t, recording)
 }
 
