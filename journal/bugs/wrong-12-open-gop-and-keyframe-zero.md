@@ -19,3 +19,5 @@ Leading frames are now removed from every part, not only the first. A seek resta
 **Cost.** A switch of rendition shows filler in place of the leading frames. Hardware decoders were not tested.
 
 **Tests.** `player/test/{playout,random-access}.test.ts`, `TestViewerJoinsAtKeyframeZero` and `TestPlayerShowsOpenGOPsWithABPyramid`.
+
+**A seek that precedes its keyframe.** One run of `TestPlayerShowsOpenGOPsWithABPyramid` had a decode error at the first P picture after a keyframe, just after the join, and 14 repetitions had none. By reading, a seek can target video that has not arrived, and the keyframe was then appended unconverted. It is now converted. A unit test failed first, but it is not proven that this caused the error.

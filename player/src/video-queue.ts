@@ -62,6 +62,8 @@ export class VideoQueue {
   #history: VideoSpan[] = [];
   /** Converts the spans of the current GOP, if that is open and the decoder starts with it. */
   #randomAccess: RandomAccess | undefined;
+  /** The target of the latest seek. The decoder starts with the last keyframe up to it, which may arrive later. */
+  #seekPosition = -Infinity;
   #lastFragment: Bytes | undefined;
   #fillerInit: Init;
 
@@ -138,6 +140,7 @@ export class VideoQueue {
    * the GOP before it, this appends the video again from there, and returns true.
    */
   prepareSeek(position: number): boolean {
+    this.#seekPosition = position;
     const first = this.ranges.findLast(
       ({ keyframe, start, dependentKeyframeTime = start }) => keyframe && dependentKeyframeTime <= position,
     );
@@ -173,8 +176,9 @@ export class VideoQueue {
     const { start, end, track, ordinal, keyframe } = span;
     const range: VideoRange = { start, end, track, ordinal, keyframe, decodeTime: span.frames.at(-1)?.decodeTime ?? start };
     // Filler between consecutive spans would reset the decoder, whose state an open GOP needs.
-    if (last?.track === track && last.ordinal === ordinal - 1) {
-      if (span.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, findOpenGopStart(span)];
+    const openGopStart = findOpenGopStart(span);
+    if (last?.track === track && last.ordinal === ordinal - 1 && (openGopStart ?? Infinity) > this.#seekPosition) {
+      if (span.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, openGopStart];
       const fragment = this.#convertSpan(span);
       if (fragment) this.#append(span.init, this.#lastFragment ? closeDecodeGap(this.#lastFragment, fragment) : fragment);
       this.ranges.push(range);

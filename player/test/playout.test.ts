@@ -4,7 +4,8 @@ import { ClusterClock } from "../src/clock.js";
 import { encodeFiller, encodeFragment, FILLER_INIT, readSamples, readTiming } from "../src/fmp4.js";
 import { Playout } from "../src/playout.js";
 import { type Bytes, TRACK_AUDIO, TRACK_ENTRIES, TRACK_VIDEO_0, VIDEO_TIMESCALE } from "../src/protocol.js";
-import type { VideoSpan } from "../src/video-queue.js";
+import type { TrackBuffer } from "../src/track-buffer.js";
+import { VideoQueue, type VideoSpan } from "../src/video-queue.js";
 import { installBrowser } from "./mock-browser.js";
 
 /** A sample with one NAL unit, of type 1. */
@@ -122,4 +123,16 @@ test("video that the browser evicts continues by decoding forward from its keyfr
   assert.equal(countSamples(video.appended.at(-2)), 10 * countSamples(video.appended.at(-1)));
   await deliverParts(5, TRACK_AUDIO, TRACK_VIDEO_0);
   assert.equal(playout.videoTrack, TRACK_VIDEO_0);
+});
+
+test("an open GOP loses its leading frames if a seek to it has preceded its arrival", () => {
+  const appended: Bytes[] = [];
+  const queue = new VideoQueue({ append: (_: unknown, fragment: Bytes) => appended.push(fragment) } as unknown as TrackBuffer);
+  queue.add(createPart(TRACK_VIDEO_0, 0, true), false);
+  queue.appendSpans(0, false);
+  queue.prepareSeek(450);
+  const samples = [18_000, 0, 0].map((offset) => ({ duration: 6000, flags: 0, offset, data: NON_IDR_SLICE }));
+  queue.add({ ...createPart(TRACK_VIDEO_0, 1, true), data: encodeFragment(18_000, samples) }, false);
+  queue.appendSpans(450, false);
+  assert.equal(readSamples(appended.at(-1) as Bytes).samples.length, 1);
 });
