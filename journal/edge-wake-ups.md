@@ -51,10 +51,10 @@ The runs with waits of 99 and 117 s failed with gaps, and edges stopped streamin
 
 | Change | Its own gain | Evidence |
 |---|---|---|
-| **A join's backlog no longer marks a fast path as constrained** | About 10% with single frames, and a tenth of the regional tier | By difference, with the next row and the longer runs. An edge received 2.4 video chunks for each audio chunk, and now 0.9 |
+| **A join's backlog no longer marks a fast path as constrained** | 5 to 15% with single frames, and about a tenth of the regional tier | By difference from 841 or 774, together with the next row and the longer runs. An edge received 2.4 video chunks for each audio chunk, and now 0.9 |
 | **Playlists compressed without a persistent hash table** | About 1.5% | 22 µs in place of 59 with cold caches, for 515 bytes in place of 497 |
 | **As many loops as threads**, or one for each 512 connections | 2 to 9% | 841 against 826 and 827 for two other variants in quiet runs, and against 774. An overfilled loop now gives connections away, so that a burst of joins cannot fill the first loops for good |
-| **One wake-up for all loops, at most 8 ms apart** | 2% | B against A. The p50 did not change by a step of the histogram, 5 ms |
+| **One wake-up for all loops, at most 8 ms apart** | 2% | B against A. The p50 was 310 ms with it and 315 without |
 | **Records of 4 KiB on steady paths** | Up to 4% | TLS fell from 20.6 to 16.5% of the shared profile |
 | **`TCP_INFO` at every third frame on steady paths** | Up to 4% | By the profile. In `TestViewersOnMobileLinks`, bitrate and time out of budget moved by at most 1 and 0.07 points |
 | **Chunks and parts refer to the frames as they arrived** | About 4%, and with the first row 1.2 of 3.3 GB | Rebuilding and packaging were 4.7% of the profile |
@@ -68,7 +68,7 @@ The first fix required a rate under three times the top bitrate, and broke `Test
 
 **Single frames: 1,116 µs a viewer-second against 1,000.** The floor is 676 to 721, of which 170 wake receivers that a real edge does not have on its machine. No other item exceeds a sixth of an edge: receiving 300 copies of channels in 18,000 chunks a second, producing responses, the scheduler, handshakes. Two frames a write would save about 190 µs and meet the target, for 33 ms of delay. That is the controller's choice when CPU is scarce, and no longer single frames.
 
-**Whole parts: 603 on a quiet host and 668 in the median, against 556.** The floor is 359. The tenth of the viewers on LL-HLS makes about 30% of the writes and nearly all reads, playlists and a third of the handshakes. A 512-bit cipher would save about 90 µs and meet the target on a quiet host ([edge-cost.md](edge-cost.md#the-price-of-shipping-no-cipher-of-our-own)).
+**Whole parts: 603 on a quiet host and 668 in the median, against 556.** The floor is 359. The tenth of the viewers on LL-HLS makes about 30% of the writes, nearly all reads, and the playlists. A 512-bit cipher would save about 90 µs and meet the target on a quiet host ([edge-cost.md](edge-cost.md#the-price-of-shipping-no-cipher-of-our-own)).
 
 **Regional nodes: 14.8 to 16.6 millicores against 12.** Nothing was changed for whole parts. In the shared profile, links are 29% of the tier, the scheduler and the monitor thread 23% (13% at full size), reading hosts and cutting 18%, the part log 14% and distribution 7%. The candidates that cost neither delay nor memory add up to about 4%: a second hash of each part, which is also a check, the read that returns `EAGAIN`, and clearing each message's buffer. Longer intervals between commits (5%) and link batches (8%) add up to 40 and 12 ms, and more headroom for the collector (3%) adds memory. All of them together would just reach the target. These are estimates from profiles and from [earlier runs](part-log.md).
 
