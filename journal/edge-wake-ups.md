@@ -72,6 +72,17 @@ The first fix required a rate under three times the top bitrate, and broke `Test
 
 **Regional nodes: 14.8 to 16.6 millicores against 12.** Nothing was changed for whole parts. In the shared profile, links are 29% of the tier, the scheduler and the monitor thread 23% (13% at full size), reading hosts and cutting 18%, the part log 14% and distribution 7%. The candidates that cost neither delay nor memory add up to about 4%: a second hash of each part, which is also a check, the read that returns `EAGAIN`, and clearing each message's buffer. Longer intervals between commits (5%) and link batches (8%) add up to 40 and 12 ms, and more headroom for the collector (3%) adds memory. All of them together would just reach the target. These are estimates from profiles and from [earlier runs](part-log.md).
 
+## Other audiences
+
+One edge with 12 channels and 200 viewers, shared, one run of 16 s each, with whole parts. The differences are within this machine's noise, so the gains are not confirmed for these audiences. The runs with single frames were void: the edge found its machine busy and sent whole parts.
+
+| Viewers per edge core | `355b521` | Final code |
+|---|--:|--:|
+| Uniform popularity | 842 | 880 |
+| Sessions of 10 s, where both runs failed with refused joins | 810 | 722 |
+| One rendition | 926 | 950 |
+| Half of the viewers on LL-HLS | 822 | 839 |
+
 ## Not kept
 
 | Option | Result |
