@@ -19,6 +19,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Streaming from the origin](streaming-at-the-origin.md) | Each frame leaves as a chunk, and a short log saves it before its part exists |
 | [The browser publisher](browser-publisher.md) | The page encodes AAC itself, so a resent frame has one content |
 | [The target bitrate](target-bitrate.md) | The origin tells each native host what its uplink carries |
+| [Transcoding](transcoding.md) | Derived renditions are ordinary tracks that nothing waits for, and their demand travels with the subscriptions |
 
 ## Storage
 
@@ -59,7 +60,9 @@ Each entry records a design decision: the problem, the options with their number
 | [Withdrawal of access](access-withdrawal.md) | It is in force once two replicas have it on disk |
 | [Chunks at the edge](chunks-at-the-edge.md) | Each response gets each frame once, from chunks or from its part |
 | [The edge chooses the rendition](edge-adaptation.md) | From the socket's delivery rate, in one response with the audio |
+| [Adaptation over real TCP](adaptation-over-real-tcp.md) | The edge paces slow links and probes with a ramp |
 | [The cost of an edge](edge-cost.md) | Own record framing with Go's cipher, and threads that follow the load |
+| [Wake-ups and copies](edge-wake-ups.md) | Fewer of both, and no rendition that nobody watches. `io_uring` gains nothing |
 
 ## Players
 
@@ -87,6 +90,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The cuts, as viewers see them](placement-cuts.md) | They differ little in delay |
 | [Scarce capacity](placement-scarcity.md), [its runs](placement-runs.md) | Rendition caps and steering bring the gain |
 | [Fair baselines](placement-baselines.md) | Fixed strategies with the same caps and steering come close to the controller |
+| [Placement buys delay](placement-buys-delay.md) | The controller wins at middle capacities, and not at the lowest or highest |
 | [Status](status.md) | The status follows what players report |
 | [Late viewers by cause](late-viewers-by-cause.md) | Only a fault of the delivery degrades a site |
 | [The cost of a directory change](directory-cost.md) | It no longer grows with the directory. Memory still does |
@@ -102,4 +106,6 @@ Each entry records a design decision: the problem, the options with their number
 | [The cluster simulation](cluster-simulation.md) | The decision packages run together in virtual time |
 | [1,000 processes on one machine](wake-ups.md) | The number of threads follows the load |
 | [Separate machines](scale.md) | How 1.5 million viewers were fitted on them |
+| [Separate machines with streaming](scale-with-streaming.md) | The questions for small clusters, and their answers |
+| [Browser tests on slow machines](browser-tests-on-slow-machines.md) | They waited for the disk as much as for the CPU |
 | [The baseline](baseline.md), [full-size runs with streaming](full-size-runs-with-streaming.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |
