@@ -79,7 +79,10 @@ func TestChromiumPublishesByWHIP(t *testing.T) {
 			require.Equal(t, http.StatusNotFound, awaitStatus(host, "stopWHIPHost()"))
 			for track, observer := range stopObserving() {
 				assert.True(t, observer.hasEnded, "playlist of track %s has EXT-X-ENDLIST", track)
-				assert.Zero(t, observer.countDiscontinuities())
+				// On a slow machine Chromium turns its top layer off, and that track then changes its size.
+				if len(tracks) == 2 {
+					assert.Zero(t, observer.countDiscontinuities())
+				}
 				assert.Greater(t, observer.countFrames(), int(10*duration.Seconds()), "live frames of track %s", track)
 			}
 			for _, rendition := range tracks[1:] {

@@ -174,3 +174,41 @@ func TestFifthRenditionBetweenKeyframesLosesNoPicture(t *testing.T) {
 		require.Equal(t, len(renditions)*endIndex-lateIndex, len(written), "pictures that some track has")
 	})
 }
+
+func TestRenditionsThatChangeSizeTakeTheirNewRanks(t *testing.T) {
+	const changeIndex, endIndex = 50, 100
+	for name, test := range map[string]struct{ before, after, expected []int }{
+		"two exchange their sizes":        {[]int{1280, 640, 320}, []int{320, 640, 1280}, []int{1280, 640, 320}},
+		"all shrink, the largest first":   {[]int{1280, 960, 640}, []int{480, 320, 160}, []int{480, 320, 160}},
+		"the largest falls to the lowest": {[]int{1280, 640, 320}, []int{320, 640, 320}, []int{640, 320, 320}},
+	} {
+		writer := &pictureWriter{}
+		converter := newRTMPStream(writer, func(Defect, error) {})
+		for trackID, width := range test.before {
+			require.NoError(t, converter.writeRTMPPacket(newConfigPacket(uint8(trackID), width), testStart))
+		}
+		for index := range endIndex {
+			timestamp := time.Duration(index) * testPictureInterval
+			for trackID, width := range test.after {
+				packets := []rtmp.Packet{{IsVideo: true, TrackID: uint8(trackID), Data: slices.Clone(deltaUnit)}}
+				if index%25 == 0 {
+					packets[0].Data = slices.Clone(keyframeUnit)
+				}
+				if index == changeIndex {
+					packets = slices.Insert(packets, 0, newConfigPacket(uint8(trackID), width))
+				}
+				for _, packet := range packets {
+					packet.Timestamp = uint32(timestamp.Milliseconds())
+					require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(timestamp)))
+				}
+			}
+		}
+		require.NoError(t, converter.flush())
+		for rank, expectedWidth := range test.expected {
+			pictures := writer.pictures[media.VideoTrack(rank)]
+			requireContinuity(t, pictures)
+			require.Len(t, pictures, endIndex, name)
+			require.Equal(t, []int{test.before[rank], expectedWidth}, []int{pictures[changeIndex-1].width, pictures[changeIndex].width}, name)
+		}
+	}
+}

@@ -65,8 +65,8 @@ type rendition struct {
 	// declared is the configuration that the output has.
 	declared []byte
 	losses   lossStreak
-	// hasStarted is true once the output has a picture.
-	hasStarted bool
+	// pixelCount is the size of the output's latest picture, and 0 before the first. maxPixelCount is the largest so far.
+	pixelCount, maxPixelCount int
 	// leadAtSlice is the output's lead when the track's latest packet arrived.
 	leadAtSlice time.Duration
 }
@@ -176,9 +176,9 @@ func (r *rendition) countPixels() int {
 	return 0
 }
 
-// compareRenditions orders by picture size, the largest first.
+// compareRenditions orders by picture size, the largest first. One that shrinks to the size of another stays before it.
 func compareRenditions(a, b *rendition) int {
-	return cmp.Or(b.countPixels()-a.countPixels(), cmp.Compare(a.trackID, b.trackID))
+	return cmp.Or(b.countPixels()-a.countPixels(), b.maxPixelCount-a.maxPixelCount, cmp.Compare(a.trackID, b.trackID))
 }
 
 // rankRenditions numbers the video tracks that are declared before the first frame.
@@ -195,7 +195,7 @@ func (s *stream) rankRenditions() (err error) {
 func (s *stream) routeRenditions() {
 	var numbers []int
 	for number, video := range s.renditions {
-		if video.hasStarted {
+		if video.pixelCount > 0 {
 			numbers = append(numbers, number)
 		}
 	}
@@ -235,8 +235,8 @@ func (s *stream) writePictures(rank int) (err error) {
 		if declare(completed.config); err != nil {
 			break
 		}
-		if !video.hasStarted {
-			video.hasStarted = true
+		if pixelCount := video.countPixels(); pixelCount != video.pixelCount {
+			video.pixelCount, video.maxPixelCount = pixelCount, max(pixelCount, video.maxPixelCount)
 			s.routeRenditions()
 		}
 		decodeTime, compositionOffset := video.order.findDecodeTime(completed)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -57,6 +58,13 @@ func TestVideoThatStopsIsBlankAfterASecondAndThenGivesTheSlate(t *testing.T) {
 			assert.Equal(t, [2]bool{age > time.Second, age > time.Second}, [2]bool{video.IsBlank, len(payload) > macroblockCount}, "age %s", age)
 		}
 	}
+}
+
+func TestStatusReportsBlankVideoAsNotPresent(t *testing.T) {
+	s := newSimulation(t)
+	s.publish(generateAudio(48000, 0, 5*time.Second), generatePausedVideo(time.Minute, 5*time.Second))
+	require.True(t, s.cutter.last.Tracks[1].IsBlank)
+	assert.False(t, s.cutter.DescribeTracks()[1].Present)
 }
 
 func TestStaticPictureWithoutAudioIsLiveOnlyWhileItsHostIsConnected(t *testing.T) {

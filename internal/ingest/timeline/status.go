@@ -41,7 +41,7 @@ func (c *Cutter) DescribeTracks() (tracks []TrackStatus) {
 		description := c.layout[trackEntry.Track].description
 		status := TrackStatus{
 			Track: trackEntry.Track, Codec: description.Codec, Width: description.Width, Height: description.Height,
-			SampleRate: description.SampleRate, Channels: description.Channels, Present: trackEntry.Present,
+			SampleRate: description.SampleRate, Channels: description.Channels, Present: trackEntry.Present && !trackEntry.IsBlank,
 		}
 		if input := c.findInput(trackEntry.Track); input != nil {
 			status.Bitrate, status.KeyframeIntervalSeconds = input.measureBitrate(), input.keyframeInterval.Seconds()

@@ -38,6 +38,8 @@ type pictureAssembler struct {
 	// isDamaged is true if the open picture lacks a packet, and isDecodable from a keyframe until a loss.
 	isDamaged, isDecodable  bool
 	keyframeAt, requestedAt time.Time
+	// needsKeyframe is set by the caller, to request one before keyframeInterval has passed.
+	needsKeyframe bool
 }
 
 // addPacket passes each picture that packet completes to write. It returns an error when the track becomes undecodable.
@@ -99,7 +101,7 @@ func (a *pictureAssembler) takeKeyframeRequest(now time.Time) bool {
 		a.requestedAt = now
 	}
 	// The margin spares an encoder whose own interval is keyframeInterval.
-	if a.isDecodable && now.Sub(a.keyframeAt) < keyframeInterval+keyframeInterval/20 || now.Sub(a.requestedAt) < keyframeRequestInterval {
+	if a.isDecodable && !a.needsKeyframe && now.Sub(a.keyframeAt) < keyframeInterval+keyframeInterval/20 || now.Sub(a.requestedAt) < keyframeRequestInterval {
 		return false
 	}
 	a.requestedAt = now

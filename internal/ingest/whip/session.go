@@ -27,6 +27,7 @@ type session struct {
 	peer            *webrtc.PeerConnection
 	converter       *opus.Converter
 	clock           sessionClock
+	layers          layerSet
 	hasAudioTrack   atomic.Bool
 	videoTrackCount atomic.Int32
 	// tracks is read-locked while a track is received.
@@ -43,7 +44,7 @@ type response struct {
 
 func newSession(server *Server, offer string) *session {
 	s := &session{Queue: source.NewQueue(), server: server, offer: offer, responses: make(chan response, 1), ended: make(chan struct{})}
-	s.markEnded = sync.OnceFunc(func() { close(s.ended) })
+	s.markEnded, s.layers.write = sync.OnceFunc(func() { close(s.ended) }), s.WritePacket
 	return s
 }
 

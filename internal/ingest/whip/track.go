@@ -52,15 +52,20 @@ func (s *session) receiveVideo(track *webrtc.TrackRemote, clock *trackClock) {
 	trackID := uint8(s.videoTrackCount.Add(1) - 1)
 	write := func(completed picture) {
 		decodeTime := clock.convert(completed.timestamp, completed.arrivedAt)
-		s.WritePacket(source.Packet{IsVideo: true, TrackID: trackID, DecodeTime: decodeTime, ArrivedAt: time.Now(), Data: completed.data})
+		s.layers.addPicture(source.Packet{IsVideo: true, TrackID: trackID, DecodeTime: decodeTime, ArrivedAt: time.Now(), Data: completed.data})
 	}
 	var assembler pictureAssembler
 	readOrderedPackets(track, retransmissionTimeout, func(packet arrival) {
+		if len(packet.Payload) > 0 {
+			s.layers.observePayload(trackID)
+		}
 		if err := assembler.addPacket(packet, write); err != nil {
 			s.ReportMalformed(true, err)
 		}
 	}, func(now time.Time) {
-		if assembler.takeKeyframeRequest(now) {
+		// A request for a stopped layer would make a browser send keyframes on the others.
+		var isStopped bool
+		if isStopped, assembler.needsKeyframe = s.layers.getState(trackID); !isStopped && assembler.takeKeyframeRequest(now) {
 			// A request that fails is repeated.
 			_ = s.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
 		}
