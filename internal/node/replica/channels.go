@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -102,6 +103,17 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	}
 	if origin := s.origins[channel.ID]; origin != nil && !s.isCurrent(origin.stream) {
 		s.closeOrigin(origin)
+	}
+}
+
+// listHeldChannels iterates over those of s.channels that have a stream on this node, which may be few of them.
+func (s *Service) listHeldChannels() iter.Seq[*cluster.Channel] {
+	return func(yield func(*cluster.Channel) bool) {
+		for id := range s.machine.ListChannels() {
+			if channel := s.channels[id]; channel != nil && !yield(channel) {
+				return
+			}
+		}
 	}
 }
 

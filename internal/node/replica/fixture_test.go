@@ -39,9 +39,11 @@ func TestMain(m *testing.M) {
 // fixture is a cluster of regional nodes, a reader and an in-memory registry.
 type fixture struct {
 	testing.TB
-	cluster  *servicetest.Cluster
-	reader   *Reader
-	services map[string]*Service
+	// isExpiryHeld makes every node keep all parts for the archive.
+	isExpiryHeld atomic.Bool
+	cluster      *servicetest.Cluster
+	reader       *Reader
+	services     map[string]*Service
 	// elected receives every Origin.
 	elected chan *Origin
 	// saved has the payload of every part that was acknowledged.
@@ -137,6 +139,7 @@ func (f *fixture) startService(node *servicetest.Node) {
 		}
 		return health
 	}
+	service.SetExpiryHold(func() (time.Time, bool) { return time.Unix(0, 0), f.isExpiryHeld.Load() })
 	service.OnOrigin(func(origin *Origin) { f.elected <- origin })
 	f.services[node.Self.Name] = service
 	f.runningNodes.Store(node.Self.Name, true)

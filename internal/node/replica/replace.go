@@ -92,7 +92,7 @@ func (s *Service) planChanges() (changes []setChange) {
 	s.lock()
 	defer s.unlock()
 	replacementCount, limit := 0, max(minReplacementRate, int(s.machine.GetTransferShare()*float64(s.streamCount))/streamsPerReplacement)
-	for _, channel := range s.channels {
+	for channel := range s.listHeldChannels() {
 		for _, set := range listReplicaSets(channel) {
 			change, found := s.selectChange(channel.ID, &set)
 			if found && change.Replaced != "" {
@@ -117,6 +117,8 @@ func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChan
 		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
 		if replicaIndex := slices.Index(config.Replicas, planned.Replaced); replicaIndex >= 0 {
 			change.spare, isPossible = s.selectSpare(channel, config, replicaIndex)
+			// A spare copies nothing beyond its retention, so a drain would give up a copy of the parts that wait for the archive.
+			isPossible = isPossible && (!s.isExpiryHeld || s.getSilence(planned.Replaced) >= replacementDelay)
 		}
 		if isPossible {
 			return change, true

@@ -65,8 +65,8 @@ func (s *Service) hasExpired(request expiryRequest) bool {
 func (s *Service) listExpiredChannels() (channels []*cluster.Channel) {
 	s.lock()
 	defer s.unlock()
-	for _, channel := range s.channels {
-		if !channel.Deleted && len(channel.EarlierSets) > 0 && channel.Replicas[0] == s.env.Self.Name && s.hasExpired(buildExpiryRequest(channel)) {
+	for channel := range s.listHeldChannels() {
+		if len(channel.EarlierSets) > 0 && channel.Replicas[0] == s.env.Self.Name && s.hasExpired(buildExpiryRequest(channel)) {
 			channels = append(channels, channel)
 		}
 	}

@@ -125,6 +125,8 @@ type Service struct {
 	leavingSince time.Time
 	// cutoff is the time, in Unix milliseconds, before which parts have expired.
 	cutoff int64
+	// isExpiryHeld reports that parts beyond their retention wait for the archive.
+	isExpiryHeld bool
 	pendingEffects
 }
 
@@ -269,7 +271,7 @@ func (s *Service) expire(ctx context.Context) {
 		retention = math.MaxInt64 / 2
 	}
 	s.lock()
-	s.cutoff = cutoff
+	s.cutoff, s.isExpiryHeld = cutoff, isHeld
 	s.machine.Expire(cutoff)
 	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
 	firstNeededChunk := s.streaming.FindFirstNeeded()

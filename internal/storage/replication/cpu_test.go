@@ -80,14 +80,14 @@ func (n *loadedNode) becomeOrigin() *stream {
 }
 
 func TestBackgroundWorkGetsAThirdOfTheCPUTimeThatLiveMediaLeaves(t *testing.T) {
-	for _, liveUtilization := range []float64{0.65, 0.7, 0.9} {
+	for _, liveUtilization := range []float64{0.5, 0.7, 0.9} {
 		n := newLoadedNode()
 		n.run(5*time.Second, liveUtilization, false)
 		for range 50 {
 			n.run(timerInterval, liveUtilization, true)
-			require.Less(t, n.machine.cpu.utilization, (1+2*liveUtilization)/3+0.02)
+			require.Less(t, n.machine.cpu.utilization, max((1+2*liveUtilization)/3, 0.75)+0.02)
 		}
-		assert.InDelta(t, (1+2*liveUtilization)/3, n.machine.cpu.utilization, 0.02)
+		assert.InDelta(t, max((1+2*liveUtilization)/3, 0.75), n.machine.cpu.utilization, 0.02)
 	}
 	n := newLoadedNode()
 	n.run(5*time.Second, 1, true)

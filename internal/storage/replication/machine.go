@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -121,6 +122,9 @@ func (m *Machine) RemoveBefore(first StreamID) {
 	}
 	m.order = slices.DeleteFunc(m.order, isObsolete)
 }
+
+// ListChannels iterates over the channels that have a stream, in no order.
+func (m *Machine) ListChannels() iter.Seq[string] { return maps.Keys(m.firstGenerations) }
 
 // Tick advances the monotonic clock to now. Call it about every 25 ms.
 func (m *Machine) Tick(now time.Duration) {
