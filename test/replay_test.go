@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -238,12 +239,41 @@ func TestDirectoryArchiveHasEachFrameOnceThroughAFailover(t *testing.T) {
 	require.Empty(t, manifest["gaps"])
 	saved.requireOnce(t, func(name string) []byte { return readReplayFile(t, show.ReplayURL, name) }, media.TrackVideo0)
 
+	// The archive still serves that time after retention is raised.
+	for _, node := range running.WithRole(cluster.RoleRegional) {
+		settings, err := os.ReadFile(node.ConfigFile)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(node.ConfigFile, []byte(strings.Replace(string(settings), "retention: 10s", "retention: 1h", 1)), 0o600))
+		require.NoError(t, running.Restart(t.Context(), node.Name, launcher.DiskIntact))
+		require.NoError(t, running.WaitUntilReady(t.Context(), node.Name))
+	}
+	waitForShows(t, running, "auction", hasOneEndedShow)
+	require.Equal(t, clip, api.call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, ""))
+
+	backup := filepath.Join(t.TempDir(), "registry.log")
+	for _, node := range running.WithRole(cluster.RoleRegistry) {
+		if status, _ := api.findNodeStatus(node.Name); status.RegistryLeader {
+			require.NoError(t, exec.Command("cp", filepath.Join(node.DataDirectory, "registry.log"), backup).Run())
+		}
+	}
 	api.call(204, "DELETE /v1/channels/auction", "")
 	waitForStatus(t, 15*time.Second, show.ReplayURL, http.StatusNotFound)
 	pictures, _ := decodeFrames(t, filepath.Join(showDirectory, "v0.m3u8"))
 	require.Len(t, pictures, len(saved.numbers[media.TrackVideo0]))
 	createChannel(t, running, "auction", "east")
 	require.JSONEq(t, `{"shows": []}`, string(api.call(200, "GET /v1/channels/auction/shows", "")))
+
+	// A backup of the registry and the archive are enough to get the show back.
+	running.Stop()
+	for _, node := range running.Nodes {
+		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Mkdir(node.DataDirectory, 0o700)))
+	}
+	output, err := exec.Command(getBinary(t), "restore", backup, "--state-dir", running.StateDirectory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	running = startCluster(t, launcher.Options{StateDirectory: running.StateDirectory})
+	restored := waitForShows(t, running, "auction", hasOneEndedShow)[0]
+	require.Equal(t, clip, newAPIClient(t, running).call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, ""))
+	require.Equal(t, readArchive("v0/101.ts"), readReplayFile(t, restored.ReplayURL, "v0/101.ts"))
 }
 
 func TestS3ArchiveCatchesUpAfterAnOutageLongerThanRetention(t *testing.T) {

@@ -20,8 +20,8 @@ async function cutAtFragment(file: Blob): Promise<Blob> {
 }
 
 /**
- * Loads at most maxClipBytes of the recording at url. The API streams it without a length or byte
- * ranges, and a video element finds the duration and seeks only in a file that it can read anywhere.
+ * Loads at most maxClipBytes of the recording at url. A video element would
+ * read all of a fragmented file, however large, before it plays.
  */
 async function fetchClip(
   url: string,

@@ -49,6 +49,7 @@ type fixture struct {
 	// saved has the payload of every part that was acknowledged.
 	saved map[media.PartKey][]byte
 
+	prepareService func(*Service)
 	// slowNodes has the names of the nodes that count as overloaded.
 	slowNodes sync.Map
 	// runningNodes has the nodes that are never silent, and faultyDisks those whose disk may be slow.
@@ -63,13 +64,18 @@ type fixture struct {
 
 // newFixture starts the named nodes, each in its own region, and creates testChannel on the first three.
 func newFixture(t testing.TB, configure func(*config.Node), names ...string) *fixture {
+	return newFixtureWithServices(t, configure, func(*Service) {}, names...)
+}
+
+// newFixtureWithServices is newFixture, and calls prepareService before each service runs.
+func newFixtureWithServices(t testing.TB, configure func(*config.Node), prepareService func(*Service), names ...string) *fixture {
 	nodes := []cluster.Node{{Name: "reader", Role: cluster.RoleController, Region: names[0]}}
 	for _, name := range names {
 		nodes = append(nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
 	}
 	f := &fixture{
 		TB: t, cluster: servicetest.Start(t, servicetest.Options{Nodes: nodes, Configure: configure}),
-		services: map[string]*Service{}, elected: make(chan *Origin, 4096), saved: map[media.PartKey][]byte{},
+		services: map[string]*Service{}, elected: make(chan *Origin, 4096), saved: map[media.PartKey][]byte{}, prepareService: prepareService,
 	}
 	f.reader = NewReader(f.cluster.Node("reader").Environment)
 	f.reader.registry = f
@@ -117,6 +123,7 @@ func (f *fixture) getChannel() *cluster.Channel {
 func (f *fixture) startService(node *servicetest.Node) {
 	service, err := New(node.Environment, f)
 	require.NoError(f, err)
+	f.prepareService(service)
 	// An origin leaves a node that is short of CPU, as every node is on a busy test machine.
 	service.readCPUTime = func() time.Duration { return 0 }
 	service.getLag = func(name string) time.Duration {

@@ -144,9 +144,10 @@ func (c *channel) applySamples() {
 	for second, sample := range c.audience.takeBatch()[c.key.ID] {
 		// A player that changes edges, as many try during a hold, is at two for a moment. So a peak lasts for two seconds, and has no viewers on hold.
 		c.viewerCounts[second] += sample.CountViewers() - sample.Viewers[media.TrackIndex]
-		c.catalog.AddSample(time.Unix(second, 0), sample, min(c.viewerCounts[second], max(c.viewerCounts[second-1], c.viewerCounts[second+1])))
-		latest := c.catalog.GetLatest()
-		c.hasChanged, c.hasNewAudience, c.isUrgent = true, true, c.isUrgent || latest != nil && latest.HasEnded
+		viewerCount := min(c.viewerCounts[second], max(c.viewerCounts[second-1], c.viewerCounts[second+1]))
+		if show := c.catalog.AddSample(time.Unix(second, 0), sample, viewerCount); show != nil {
+			c.hasChanged, c.hasNewAudience, c.isUrgent = true, true, c.isUrgent || show.HasEnded
+		}
 	}
 	oldest := c.service.now().Add(-maxSampleAge).Unix()
 	maps.DeleteFunc(c.viewerCounts, func(second int64, _ int) bool { return second < oldest })

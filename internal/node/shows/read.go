@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 	"time"
 
@@ -26,8 +27,16 @@ const (
 	maxEntryDistance = catalog.MaxSegmentDuration + 3*time.Second
 )
 
-// readSlots is a replay.ReadSlots for this node's disk, then the other replicas, and then the archive.
-func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.Slot {
+// newSlotReader returns the reader of the slots of plan: from this node's disk, then the other replicas, and then the archive.
+func (c *channel) newSlotReader(plan *catalog.SegmentPlan) replay.ReadSlots {
+	// Replicas that have restarted since a slot expired may call it absent. A recent slot that was never saved needs no answer from the archive.
+	mayHaveExpired := plan.IsArchived() && plan.MissingCount == 0 || c.service.now().Sub(plan.Time)+maxEntryDistance > c.service.env.Config.Retention
+	return func(ctx context.Context, keys []media.PartKey) []replay.Slot {
+		return c.readSlots(ctx, keys, mayHaveExpired)
+	}
+}
+
+func (c *channel) readSlots(ctx context.Context, keys []media.PartKey, mayHaveExpired bool) []replay.Slot {
 	slots, record := make([]replay.Slot, len(keys)), c.getRecord()
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
@@ -46,8 +55,7 @@ func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.
 			if latest := c.getRecord(); latest.Deleted {
 				slot.Payload, slot.Err = c.readDeleted(ctx, latest, key)
 			}
-			// Replicas that have restarted since a slot expired may call it absent.
-			if slot.Payload == nil && errors.Is(slot.Err, replica.ErrAbsent) && c.service.archive != nil {
+			if slot.Payload == nil && c.service.archive != nil && (errors.Is(slot.Err, replica.ErrRemoved) || mayHaveExpired && errors.Is(slot.Err, replica.ErrAbsent)) {
 				if payload, err := c.readArchivedSlot(ctx, key); !errors.Is(err, replica.ErrAbsent) || payload != nil {
 					slot.Payload, slot.Err = payload, err
 				}
@@ -166,15 +174,15 @@ type scanRequest struct {
 
 // scanArchive returns the first records of request, and the index at which the others start.
 func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records [][]byte, next uint64, _ error) {
-	if c.service.now().Sub(request.From) < c.service.env.Config.Retention-stepInterval {
-		return nil, request.Next, nil // The log has all of them.
-	}
 	var segments []archivedSegment
 	next = request.Next
 	err := c.visitShow(ctx, func(show *catalog.Show) bool {
 		return show.Next > request.First && show.First < request.Next && !show.LastIndexTime.Before(request.From) && (request.To.IsZero() || show.Start.Before(request.To))
 	}, func(show *catalog.Show) {
 		timeline := show.Timeline
+		if slices.ContainsFunc(timeline.Skips, func(skipped catalog.Span) bool { return skipped.First <= request.First && request.Next <= skipped.Next }) {
+			return
+		}
 		earlierCount := sort.Search(len(timeline.Segments), func(index int) bool { return timeline.Segments[index].Time.Add(maxEntryDistance).After(request.From) })
 		first := max(request.First, show.First, min(max(timeline.Segments[max(earlierCount-1, 0)].FirstIndex, 1), show.Next)-1)
 		next = show.Next

@@ -75,6 +75,9 @@ func serveChannel[Request interface{ getKey() channelKey }](s *Service, method s
 				return nil, err
 			}
 		}
+		if err := c.recoverAfterRestore(ctx); err != nil {
+			return nil, err
+		}
 		return handler(c, ctx, request)
 	})
 }
@@ -223,6 +226,10 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 }
 
 func (c *channel) buildListing(show *catalog.Show, name replay.File) (result File, err error) {
+	if retention := c.service.env.Config.Retention; c.service.archive == nil {
+		// A player has time to fetch the oldest segment that is listed.
+		show = show.OmitSegmentsBefore(c.service.now().Add(min(retention/4, time.Minute) - retention))
+	}
 	listing := replay.Listing{Channel: c.key.ID, Show: show, SegmentCount: show.CountSettledSegments(), MayExpire: c.service.archive == nil}
 	result = File{Status: FileFound, Lifetime: listingLifetime}
 	switch {
@@ -253,7 +260,7 @@ func (c *channel) buildSegmentFile(ctx context.Context, request fileRequest, nam
 		c.service.metrics.replayBuilds.Inc()
 		var content []byte
 		err = c.service.replays.run(ctx, func() error {
-			input, err := replay.LoadRendition(ctx, c.readSlots, c.key.ID, plan, name.Rendition)
+			input, err := replay.LoadRendition(ctx, c.newSlotReader(plan), c.key.ID, plan, name.Rendition)
 			if err != nil {
 				return err
 			}

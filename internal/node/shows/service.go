@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +26,7 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/archive"
 	"github.com/sobel-market/livedge/internal/system/bytecache"
 	"github.com/sobel-market/livedge/internal/system/periodic"
+	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (
@@ -116,7 +116,7 @@ func New(env *service.Environment, log Log) (*Service, error) {
 		env: env, log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), cache: bytecache.New[any](cacheBytes),
 		channels: map[channelKey]*channel{}, latestChannels: map[string]*channel{},
 		steps: make(semaphore, maxSteps), uploads: make(semaphore, maxUploads), replays: make(semaphore, maxReplays),
-		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(runtime.NumCPU()/4, 1)), fileWrites: make(semaphore, maxFileWrites),
+		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(threads.GetLimit()/4, 1)), fileWrites: make(semaphore, maxFileWrites),
 		spareBuffers: make(chan []byte, maxSpareBuffers), warnings: rate.Sometimes{Interval: 30 * time.Second},
 	}
 	s.metrics, s.audience = newMetrics(s), &AudienceRelay{env: env}

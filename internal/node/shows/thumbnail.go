@@ -19,7 +19,9 @@ const (
 	thumbnailMargin = time.Second
 	// minThumbnailLifetime bounds how often a channel's thumbnail is made. If the last keyframe is too old for it, the newest picture is decoded.
 	minThumbnailLifetime = 1500 * time.Millisecond
-	thumbnailTimeout     = 3 * time.Second
+	// A request waits for up to maxThumbnailWait until ffmpeg may start, which then has thumbnailTimeout.
+	maxThumbnailWait = 2 * time.Second
+	thumbnailTimeout = 4 * time.Second
 	// minThumbnailPixels selects the lowest rendition that is large enough.
 	minThumbnailPixels = 480 * 270
 )
@@ -59,10 +61,12 @@ func (c *channel) makeThumbnail(ctx context.Context) (file File, err error) {
 	case s.getThumbnailLifetime(last.CaptureTime) <= 0:
 		return file, errors.New("the replica has no recent entry")
 	}
-	ctx, cancel := context.WithTimeout(ctx, thumbnailTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, maxThumbnailWait)
 	defer cancel()
 	file = File{Status: FileAbsent}
-	err = s.thumbnails.run(ctx, func() (err error) {
+	err = s.thumbnails.run(waitContext, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, thumbnailTimeout)
+		defer cancel()
 		last := s.log.GetLogStatus(c.key.ID).Last
 		if last == nil {
 			return nil

@@ -56,6 +56,9 @@ func (c *channel) upload(ctx context.Context) {
 		return
 	}
 	err := s.uploads.run(ctx, func() (err error) {
+		if err := c.recoverAfterRestore(ctx); err != nil {
+			return err
+		}
 		for _, job := range c.listSegmentJobs() {
 			jobErr := c.uploadSegment(ctx, job)
 			// A segment whose parts cannot be read does not keep the later ones waiting.
@@ -126,7 +129,7 @@ type archiveFile struct {
 
 func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
 	plan := job.plan
-	input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, plan)
+	input, err := replay.LoadAll(ctx, c.newSlotReader(plan), c.key.ID, plan)
 	if err != nil || plan.IsArchived() && input.CountMissingSlots() >= plan.MissingCount {
 		return err
 	}
@@ -210,6 +213,11 @@ func (c *channel) publishShows(ctx context.Context) error {
 	for _, due := range publications {
 		if err := c.putFiles(ctx, due.showID, due.files); err != nil {
 			return err
+		}
+		if due.isComplete {
+			if err := c.putArchivedList(ctx, due.showID); err != nil {
+				return err
+			}
 		}
 		c.uploader.publishedAt, c.uploader.hasUnpublished = time.Now(), false
 		c.update(func() {

@@ -104,10 +104,13 @@ func (s *Sample) CountViewers() (total int) {
 }
 
 // AddSample adds sample, which is from the time at, to the show that ran then. viewerCount is that of all edges.
-func (c *Catalog) AddSample(at time.Time, sample *Sample, viewerCount int) {
+// It returns that show, or nil.
+func (c *Catalog) AddSample(at time.Time, sample *Sample, viewerCount int) *Show {
 	for _, show := range slices.Backward(c.Shows) {
 		if show.Start.After(at.Add(time.Second)) {
 			continue
+		} else if show.HasEnded && at.Sub(show.LastIndexTime) > time.Second {
+			break // Viewers go on waiting for a show that no entry has ended.
 		}
 		audience := &show.Audience
 		for rung, count := range sample.Viewers {
@@ -116,6 +119,7 @@ func (c *Catalog) AddSample(at time.Time, sample *Sample, viewerCount int) {
 		audience.PeakViewers = max(audience.PeakViewers, viewerCount)
 		audience.Delays.Add(sample.Delays)
 		audience.FirstFrames.Add(sample.FirstFrames)
-		return
+		return show
 	}
+	return nil
 }

@@ -30,6 +30,8 @@ type Catalog struct {
 	Position
 	// IsPartial is true if shows may be missing, because the catalog was started after the log's first entries had expired.
 	IsPartial bool `json:"partial,omitempty"`
+	// ClusterID is that of the cluster in which the catalog last took the shows of the archive. A restore changes it.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
 	// Shows is in the order of the log.
 	Shows []*Show `json:"shows,omitempty"`
 }
@@ -157,11 +159,16 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 // ListRuns returns the frames that record names, in the order of their sessions and times. Derived renditions are left out.
 func ListRuns(record *media.IndexRecord) ([]recording.Run, error) {
 	runs, err := recording.ListRuns(record)
-	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return !run.IsBacklog && !isKept(&record.Entry, run.Track) })
+	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return IsDerived(&run) })
 	slices.SortStableFunc(runs, func(a, b recording.Run) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Discontinuity, b.Discontinuity), cmp.Compare(a.FirstDecodeTime, b.FirstDecodeTime))
 	})
 	return runs, err
+}
+
+// IsDerived reports whether a transcoder has made run. A replay has only the host's renditions.
+func IsDerived(run *recording.Run) bool {
+	return !run.IsBacklog && !isKept(&run.Record.Entry, run.Track)
 }
 
 func isKept(entry *media.IndexEntry, track media.Track) bool {
@@ -278,9 +285,7 @@ func (c *Catalog) Expire(cutoff time.Time) (hasChanged bool) {
 		if timeline == nil {
 			continue
 		}
-		for len(timeline.Segments) > 1 && timeline.Segments[0].Time.Before(cutoff) {
-			timeline.dropFirstSegment()
-		}
+		timeline.dropSegmentsBefore(cutoff)
 		if show.HasEnded && timeline.Segments[0].Time.Before(cutoff) && cutoff.Sub(timeline.LastWriteTime) > closeDelay {
 			show.Timeline, hasChanged = nil, true
 		}
@@ -304,6 +309,30 @@ func (c *Catalog) FindEarliestSegment(matches func(*Segment) bool) (earliest tim
 		}
 	}
 	return earliest, found
+}
+
+// AddArchived adds the closed shows that the catalog lacks, or has only the start of.
+func (c *Catalog) AddArchived(archived []*Show) (hasChanged bool) {
+	for _, show := range archived {
+		position, found := slices.BinarySearchFunc(c.Shows, show.First, func(own *Show, first uint64) int { return cmp.Compare(own.First, first) })
+		switch {
+		case found && c.Shows[position].Next >= show.Next:
+			continue
+		case found:
+			c.Shows[position] = show
+		default:
+			// A show that was started from the middle of this one, after its first entries had expired, is replaced.
+			if position < len(c.Shows) && c.Shows[position].Next <= show.Next {
+				c.Shows = slices.Delete(c.Shows, position, position+1)
+			}
+			c.Shows = slices.Insert(c.Shows, position, show)
+		}
+		if position > 0 {
+			c.Shows[position-1].MarkEnded()
+		}
+		c.NextIndex, hasChanged = max(c.NextIndex, show.Next), true
+	}
+	return hasChanged
 }
 
 // Merge returns the later of two copies of a catalog, with the earlier shows and the more complete figures of the other. It reuses both.

@@ -376,11 +376,21 @@ func (t *Timeline) getSegmentEnd(index int) time.Duration {
 	return t.End
 }
 
-func (t *Timeline) dropFirstSegment() {
-	if t.Segments[1].AudioVersion != t.Segments[0].AudioVersion {
-		t.DiscontinuityCount++
+func (t *Timeline) dropSegmentsBefore(cutoff time.Time) {
+	for len(t.Segments) > 1 && t.Segments[0].Time.Before(cutoff) {
+		if t.Segments[1].AudioVersion != t.Segments[0].AudioVersion {
+			t.DiscontinuityCount++
+		}
+		t.Segments, t.FirstNumber, t.HasExpired = t.Segments[1:], t.FirstNumber+1, true
 	}
-	t.Segments, t.FirstNumber, t.HasExpired = t.Segments[1:], t.FirstNumber+1, true
+}
+
+// OmitSegmentsBefore returns a view of an open show without the segments that start before cutoff, except its last one.
+func (s *Show) OmitSegmentsBefore(cutoff time.Time) *Show {
+	view, timeline := *s, *s.Timeline
+	timeline.dropSegmentsBefore(cutoff)
+	view.Timeline = &timeline
+	return &view
 }
 
 // FindSegment returns the segment with number, or nil.

@@ -32,7 +32,8 @@ type Input struct {
 	// runs has the frames that overlap the segment.
 	runs []recording.Run
 	// ownRecords has the readable ones of plan.Entries.
-	ownRecords []*media.IndexRecord
+	ownRecords  []*media.IndexRecord
+	derivedKeys []media.PartKey
 	// writtenFrames has the address, in slots, of each picture that BuildSegment has written.
 	writtenFrames map[*byte]bool
 	// hasLostEntries is true if an entry that names frames of the segment cannot be read.
@@ -76,8 +77,15 @@ func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.Seg
 		} else if containsIndex(plan.Entries, key.Index) {
 			input.ownRecords = append(input.ownRecords, record)
 		}
-		runs, _ := catalog.ListRuns(record) // The catalog has also taken such a record for one without frames.
+		runs, _ := recording.ListRuns(record) // The catalog has also taken such a record for one without frames.
 		for _, run := range runs {
+			if catalog.IsDerived(&run) {
+				// Only the source file has it.
+				if isNeeded(&run, false) {
+					partKeys, input.derivedKeys = input.addKey(partKeys, run.GetSlot(channel)), append(input.derivedKeys, run.GetSlot(channel))
+				}
+				continue
+			}
 			period := plan.Periods.Find(&run)
 			limit := plan.Limits.Get(run.Session)
 			overlaps := period >= 0 && run.LastDecodeTime >= limit.First && run.FirstDecodeTime < limit.End &&
@@ -120,10 +128,10 @@ func (i *Input) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
 	return nil, replica.ErrAbsent
 }
 
-// CountMissingSlots returns the number of loaded slots that are empty.
+// CountMissingSlots returns the number of loaded slots of the host's tracks that are empty.
 func (i *Input) CountMissingSlots() (count int) {
-	for _, slot := range i.slots {
-		if slot.Payload == nil {
+	for key, slot := range i.slots {
+		if slot.Payload == nil && !slices.Contains(i.derivedKeys, key) {
 			count++
 		}
 	}

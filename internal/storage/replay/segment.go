@@ -86,12 +86,17 @@ func (i *Input) BuildSegment(buffer []byte, rendition media.Track) ([]byte, []re
 			writer.WriteText(toTicks(i.plan.Origin+time.Duration(event.Offset*float64(time.Second))), fmp4.EventScheme, text)
 		}
 	}
+	// A transport stream presents no picture before its decode time, so a negative composition offset advances all decode times.
+	var decodeShift time.Duration
+	for _, picture := range video.samples {
+		decodeShift = min(decodeShift, picture.CompositionOffset)
+	}
 	minTicks, pending := int64(0), audio.samples
 	for _, picture := range video.samples {
 		for len(pending) > 0 && pending[0].position < picture.position {
 			pending = writeAudioGroup(writer, pending)
 		}
-		ticks := max(toTicks(picture.position), minTicks)
+		ticks := max(toTicks(picture.position+decodeShift), minTicks)
 		writer.WriteVideo(ticks, max(toTicks(picture.position+picture.CompositionOffset), ticks), picture.Keyframe, picture.Data)
 		if minTicks = ticks + 1; len(picture.Data) > 0 {
 			i.writtenFrames[&picture.Data[0]] = true
@@ -141,9 +146,11 @@ func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 			l.emptyRanges = append(l.emptyRanges, empty)
 		}
 		for _, frame := range frames {
-			position, limit := l.plan.Periods.GetPosition(period, frame.DecodeTime), l.plan.Limits.Get(run.Session)
-			if l.plan.Start <= position && position < l.plan.End && limit.First <= frame.DecodeTime && frame.DecodeTime < limit.End {
-				merged = append(merged, sample{SourceFrame: frame, period: period, position: position, config: content.Config.Data})
+			// The entry's times select the segment, as in the catalog. Those of an earlier release are estimates.
+			namedTime := min(max(frame.DecodeTime, run.FirstDecodeTime), run.LastDecodeTime)
+			position, limit := l.plan.Periods.GetPosition(period, namedTime), l.plan.Limits.Get(run.Session)
+			if l.plan.Start <= position && position < l.plan.End && limit.First <= namedTime && namedTime < limit.End {
+				merged = append(merged, sample{SourceFrame: frame, period: period, position: l.plan.Periods.GetPosition(period, frame.DecodeTime), config: content.Config.Data})
 			}
 		}
 	}
@@ -189,7 +196,8 @@ func (l *trackLayout) addGap(start, end time.Duration, cause string) {
 func (l *trackLayout) layOutVideo(frames []sample) {
 	// end follows the last picture, which may stay until stillEnd. lossCause is set while pictures cannot be decoded.
 	end, stillEnd, lossCause := l.plan.Start, l.plan.Start+minStillDuration, ""
-	var reorderOffset time.Duration
+	// presentationEnd is later than end after B-frames.
+	presentationEnd := end
 	for index, frame := range frames {
 		if cause := l.findCause(end-defaultFrameInterval, frame.position, followsLoss(frames, index)); lossCause == "" && (followsLoss(frames, index) || index == 0 && cause == recording.CauseNotSaved) {
 			lossCause = cause
@@ -200,25 +208,23 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 		if lossCause != "" || frame.position > stillEnd {
 			// A slate would make the pictures that depend on the last one undecodable.
 			if l.addGap(end, frame.position, cmp.Or(lossCause, l.findCause(end, frame.position, false))); frame.Keyframe {
-				l.appendSlate(end, frame.position, reorderOffset)
+				l.appendSlate(presentationEnd, frame.position)
 			}
 		}
 		stillDuration := maxStillDuration
 		if index > 0 {
 			stillDuration = min(max(3*(frame.position-frames[index-1].position), minStillDuration), maxStillDuration)
 		}
-		if frame.Keyframe {
-			reorderOffset = frame.CompositionOffset
-		}
+		presentationEnd = max(presentationEnd, frame.position+max(frame.CompositionOffset, 0)+defaultFrameInterval)
 		l.samples, end, stillEnd, lossCause = append(l.samples, frame), frame.position+defaultFrameInterval, frame.position+stillDuration, ""
 	}
 	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.End > stillEnd || len(l.samples) == 0 {
 		l.addGap(end, l.plan.End, cause)
-		l.appendSlate(end, l.plan.End, reorderOffset)
+		l.appendSlate(presentationEnd, l.plan.End)
 	}
 }
 
-func (l *trackLayout) appendSlate(start, end, compositionOffset time.Duration) {
+func (l *trackLayout) appendSlate(start, end time.Duration) {
 	if end-start < defaultFrameInterval && len(l.samples) > 0 {
 		return
 	}
@@ -226,7 +232,7 @@ func (l *trackLayout) appendSlate(start, end, compositionOffset time.Duration) {
 	frames, _ := media.DecodeFrames(nil, filler.SlatePayload(entry, media.TrackSlate)) // The payload is valid.
 	for _, frame := range frames {
 		l.samples = append(l.samples, sample{
-			SourceFrame: media.SourceFrame{CompositionOffset: compositionOffset, Keyframe: frame.Keyframe, Data: frame.Data},
+			SourceFrame: media.SourceFrame{Keyframe: frame.Keyframe, Data: frame.Data},
 			position:    media.TicksToDuration(frame.DecodeTime, media.VideoTimescale),
 		})
 	}
