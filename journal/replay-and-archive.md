@@ -45,6 +45,8 @@ Most of the cost was new memory and not the muxing. [The manual](../docs/referen
 
 - **An empty catalog for every channel** would let two replicas prove that it never had a show. With 10,000 idle channels that took 35% of a node's CPU after a start. Now one mark on each disk says that the node has seen its peers' lists.
 - **A deleted channel can be finished from the cataloger's own disk.** The second tester, a model, restarted a replica that had missed 29 s, after the deletion. It archived slates. The cataloger now asks every disk, and takes the copy of the highest epoch.
+- **An entry's times are those of its frames.** Entries of release 65ef63e only estimate them, and the same tester found a keyframe in no segment. The named times now select the segment. Without that, 26 of the stored logs of that release lack a keyframe.
+- **What is within `retention` is in the log.** Not after an operator raises it: clips of archived time answered 404.
 - **The peak is the largest sum of one second.** Two viewers gave 3. Leaving out the viewers on hold, and requiring two seconds, gave 2.
 - **Figures may be copied within 2 s.** A test read them, killed the node, and read smaller ones. A list now copies them before it answers.
 - **A generic cache can assert its value's type.** A failed load of an interface value panicked, which crashed a regional node when the store lacked a file. The seek measurement found it.

@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/shows"
+	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/storage/replay"
 	"github.com/sobel-market/livedge/internal/system/bytecache"
 )
@@ -70,7 +71,7 @@ func newReplayServer(s *Service) *replayServer {
 // replayRequest is a parsed request.
 type replayRequest struct {
 	channel, showID, name, token string
-	hasTokenInPath               bool
+	hasTokenInPath, isGzip       bool
 	kind                         replay.Kind
 }
 
@@ -84,7 +85,8 @@ func parseReplayRequest(request *httpserver.Request) (parsed replayRequest, isVa
 		parsed.token = cmp.Or(string(token), string(request.BearerToken))
 	}
 	file, isValid := replay.ParseName(parsed.name)
-	parsed.kind = file.Kind
+	// A playlist that passes on a token is made for each request, and is not compressed.
+	parsed.kind, parsed.isGzip = file.Kind, request.AcceptsGzip && file.Kind == replay.KindPlaylist && (parsed.token == "" || parsed.hasTokenInPath)
 	return parsed, isValid && replay.IsShowID(parsed.showID)
 }
 
@@ -146,9 +148,14 @@ func (r *replayServer) prepareResponse(request replayRequest) func(*httpserver.O
 	if !r.waitForEgress(len(body)) {
 		return r.newFailureResponder(failureReplayYields)
 	}
-	return func(output *httpserver.Output) {
-		r.respond(output, http.StatusOK, body, httpserver.NewField("Content-Type", replay.GetContentType(request.name)), cacheControl)
+	fields := []*httpserver.Field{httpserver.NewField("Content-Type", replay.GetContentType(request.name)), cacheControl}
+	if request.kind == replay.KindPlaylist {
+		fields = append(fields, fieldVary)
 	}
+	if request.isGzip {
+		fields = append(fields, fieldGzip)
+	}
+	return func(output *httpserver.Output) { r.respond(output, http.StatusOK, body, fields...) }
 }
 
 // confirmRecord gives the directory every withdrawal of access from before the last accessLease.
@@ -216,13 +223,16 @@ func (r *replayServer) fetchAuthorized(request replayRequest) (*cluster.Channel,
 }
 
 func (r *replayServer) fetchFile(record *cluster.Channel, request replayRequest) (*shows.File, error) {
-	key := fmt.Sprint(record.ID, " ", record.GetFirstGeneration(), " ", request.showID, " ", request.name)
+	key := fmt.Sprint(record.ID, " ", record.GetFirstGeneration(), " ", request.showID, " ", request.name, " ", request.isGzip)
 	return r.cache.Get(key, func() (bytecache.Entry[*shows.File], error) {
 		if request.kind == replay.KindSegment {
 			r.fetches <- struct{}{}
 			defer func() { <-r.fetches }()
 		}
 		file, err := r.readFile(context.Background(), record, request.showID, request.name)
+		if request.isGzip && err == nil && file.Status == shows.FileFound {
+			file.Content = hls.Compress(file.Content)
+		}
 		return bytecache.Entry[*shows.File]{Value: &file, Size: len(file.Content), Lifetime: file.Lifetime}, err
 	})
 }

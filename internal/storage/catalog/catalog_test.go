@@ -132,3 +132,22 @@ func TestArchivedShowsCompleteACatalogFromABackup(t *testing.T) {
 	require.Equal(t, later.NextIndex, backup.NextIndex)
 	require.False(t, backup.AddArchived(later.Shows))
 }
+
+func TestEndlessBroadcastIsDividedIntoShows(t *testing.T) {
+	generator, err := savedshow.New(synthetic.Options{Channel: "ch0", VideoBitrates: []int{14_000}, AudioBitrate: 12_000, StartTime: firstStart})
+	require.NoError(t, err)
+	shows := New(0)
+	for index := range 20 {
+		record, _ := generator.Next()
+		if index == 7 {
+			// The show now looks as if it had run for a day.
+			timeline := shows.GetLatest().Timeline
+			timeline.End, timeline.Periods[0].Shift = timeline.End+maxShowDuration, timeline.Periods[0].Shift+maxShowDuration
+			timeline.Segments[0].Start += maxShowDuration
+		}
+		require.NoError(t, shows.AddRecord(record, Rules{}))
+	}
+	require.Len(t, shows.Shows, 2)
+	require.Equal(t, Span{10, 20}, shows.Shows[1].Span)
+	require.WithinDuration(t, shows.Shows[0].End, shows.Shows[1].Start, 50*time.Millisecond)
+}

@@ -18,6 +18,8 @@ const (
 	// exceed MaxSegmentDuration, as while video is late, is cut at half of that.
 	MinSegmentDuration = 4 * time.Second
 	MaxSegmentDuration = 12 * time.Second
+	// maxShowDuration bounds the memory of a timeline. The next keyframe starts another show.
+	maxShowDuration = 24 * time.Hour
 	// keyframeTolerance lets a keyframe interval of 2 s give 4 s in spite of rounding.
 	keyframeTolerance = 100 * time.Millisecond
 	// settleDuration is how far the show must be past a segment before that is listed.
@@ -167,8 +169,9 @@ func (t *Timeline) getOpenSegment() *Segment { return &t.Segments[len(t.Segments
 func (t *Timeline) isContinuedBy(record *media.IndexRecord, rules Rules) bool {
 	entry := &record.Entry
 	silence := entry.CaptureTime.Sub(t.LastEntryTime)
-	switch {
-	case t.HasEndEntry:
+	top, _ := entry.FindTrack(media.TrackVideo0)
+	switch excess := t.End - firstPosition - maxShowDuration; {
+	case t.HasEndEntry, !entry.Hold && (excess > 0 && top.Keyframe || excess > MaxSegmentDuration):
 		return false
 	case media.GenerationOf(entry.Index) == t.Generation:
 		return true
