@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -233,7 +234,7 @@ func TestDirectoryArchiveHasEachFrameOnceThroughAFailover(t *testing.T) {
 	require.Contains(t, string(readArchive("events/101.json")), "bid-1")
 
 	waitForExpiry(api, "auction")
-	require.Equal(t, clip, api.call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, ""))
+	require.Equal(t, sha256.Sum256(clip), sha256.Sum256(api.call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, "")))
 	manifest := api.callObject(200, "GET /v1/channels/auction/recording.json?rendition=v1", "")
 	require.Len(t, manifest["events"], 1)
 	require.Empty(t, manifest["gaps"])
@@ -248,7 +249,7 @@ func TestDirectoryArchiveHasEachFrameOnceThroughAFailover(t *testing.T) {
 		require.NoError(t, running.WaitUntilReady(t.Context(), node.Name))
 	}
 	waitForShows(t, running, "auction", hasOneEndedShow)
-	require.Equal(t, clip, api.call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, ""))
+	require.Equal(t, sha256.Sum256(clip), sha256.Sum256(api.call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, "")))
 
 	backup := filepath.Join(t.TempDir(), "registry.log")
 	for _, node := range running.WithRole(cluster.RoleRegistry) {
@@ -270,10 +271,10 @@ func TestDirectoryArchiveHasEachFrameOnceThroughAFailover(t *testing.T) {
 	}
 	output, err := exec.Command(getBinary(t), "restore", backup, "--state-dir", running.StateDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	running = startCluster(t, launcher.Options{StateDirectory: running.StateDirectory})
+	running = startCluster(t, launcher.Options{StateDirectory: running.StateDirectory, Archive: "file://" + directory})
 	restored := waitForShows(t, running, "auction", hasOneEndedShow)[0]
-	require.Equal(t, clip, newAPIClient(t, running).call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, ""))
-	require.Equal(t, readArchive("v0/101.ts"), readReplayFile(t, restored.ReplayURL, "v0/101.ts"))
+	require.Equal(t, sha256.Sum256(clip), sha256.Sum256(newAPIClient(t, running).call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, "")))
+	require.Equal(t, sha256.Sum256(readArchive("v0/101.ts")), sha256.Sum256(readReplayFile(t, restored.ReplayURL, "v0/101.ts")))
 }
 
 func TestS3ArchiveCatchesUpAfterAnOutageLongerThanRetention(t *testing.T) {

@@ -134,20 +134,22 @@ func NewArchiveReader(env *service.Environment, record *cluster.Channel, log rec
 // ReadPart implements recording.Store.
 func (r *ArchiveReader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error) {
 	if key.Index < r.archivedEnd.Load() {
-		if payload, err := r.ReadArchived(ctx, key); !errors.Is(err, replica.ErrRemoved) {
+		if payload, err := r.readArchived(ctx, key, false); !errors.Is(err, replica.ErrRemoved) {
 			return payload, err
 		}
 	}
 	payload, err := r.log.ReadPart(ctx, key)
-	if errors.Is(err, replica.ErrRemoved) {
-		return r.ReadArchived(ctx, key)
+	if payload == nil && errors.Is(err, replica.ErrAbsent) {
+		if archived, archiveErr := r.readArchived(ctx, key, !errors.Is(err, replica.ErrRemoved)); !errors.Is(archiveErr, replica.ErrRemoved) {
+			return archived, archiveErr
+		}
 	}
 	return payload, err
 }
 
-// ReadArchived is ReadPart for the archive alone. The error for an entry that it lacks is replica.ErrRemoved.
-func (r *ArchiveReader) ReadArchived(ctx context.Context, key media.PartKey) ([]byte, error) {
-	response, err := callReplicas(ctx, r.env, r.record, methodReadArchive, slotRequest{newChannelKey(r.record), uint8(key.Track), key.Index})
+// readArchived is ReadPart for the archive alone. The error for an entry that it lacks is replica.ErrRemoved.
+func (r *ArchiveReader) readArchived(ctx context.Context, key media.PartKey, isAbsentFromLog bool) ([]byte, error) {
+	response, err := callReplicas(ctx, r.env, r.record, methodReadArchive, slotRequest{newChannelKey(r.record), uint8(key.Track), key.Index, isAbsentFromLog})
 	if err != nil || len(response) == 0 || int(response[0]) >= len(slotErrors) {
 		return nil, errors.Join(replica.ErrUnknown, err)
 	} else if len(response) == 1 {

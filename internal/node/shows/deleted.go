@@ -37,7 +37,7 @@ func (s *Service) handleReadDeleted(_ context.Context, request deletedSlotReques
 func (c *channel) readDeleted(ctx context.Context, record *cluster.Channel, key media.PartKey) ([]byte, error) {
 	s := c.service
 	payload, epoch := s.log.ReadDeleted(key)
-	request := deletedSlotRequest{slotRequest: slotRequest{c.key, uint8(key.Track), key.Index}}
+	request := deletedSlotRequest{slotRequest: slotRequest{channelKey: c.key, Track: uint8(key.Track), Index: key.Index}}
 	if payload != nil {
 		request.MinEpoch = epoch + 1
 	}

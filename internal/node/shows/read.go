@@ -27,16 +27,8 @@ const (
 	maxEntryDistance = catalog.MaxSegmentDuration + 3*time.Second
 )
 
-// newSlotReader returns the reader of the slots of plan: from this node's disk, then the other replicas, and then the archive.
-func (c *channel) newSlotReader(plan *catalog.SegmentPlan) replay.ReadSlots {
-	// Replicas that have restarted since a slot expired may call it absent. A recent slot that was never saved needs no answer from the archive.
-	mayHaveExpired := plan.IsArchived() && plan.MissingCount == 0 || c.service.now().Sub(plan.Time)+maxEntryDistance > c.service.env.Config.Retention
-	return func(ctx context.Context, keys []media.PartKey) []replay.Slot {
-		return c.readSlots(ctx, keys, mayHaveExpired)
-	}
-}
-
-func (c *channel) readSlots(ctx context.Context, keys []media.PartKey, mayHaveExpired bool) []replay.Slot {
+// readSlots is a replay.ReadSlots for this node's disk, then the other replicas, and then the archive.
+func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.Slot {
 	slots, record := make([]replay.Slot, len(keys)), c.getRecord()
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
@@ -55,8 +47,8 @@ func (c *channel) readSlots(ctx context.Context, keys []media.PartKey, mayHaveEx
 			if latest := c.getRecord(); latest.Deleted {
 				slot.Payload, slot.Err = c.readDeleted(ctx, latest, key)
 			}
-			if slot.Payload == nil && c.service.archive != nil && (errors.Is(slot.Err, replica.ErrRemoved) || mayHaveExpired && errors.Is(slot.Err, replica.ErrAbsent)) {
-				if payload, err := c.readArchivedSlot(ctx, key); !errors.Is(err, replica.ErrAbsent) || payload != nil {
+			if slot.Payload == nil && c.service.archive != nil && errors.Is(slot.Err, replica.ErrAbsent) {
+				if payload, err := c.readArchivedSlot(ctx, key, !errors.Is(slot.Err, replica.ErrRemoved)); !errors.Is(err, replica.ErrAbsent) || payload != nil {
 					slot.Payload, slot.Err = payload, err
 				}
 			}
@@ -141,10 +133,14 @@ func (c *channel) readSourceFile(ctx context.Context, segment archivedSegment) (
 }
 
 // readArchivedSlot has the results of replica.Reader.ReadPart. The error for an entry that the archive lacks is replica.ErrRemoved.
-func (c *channel) readArchivedSlot(ctx context.Context, key media.PartKey) ([]byte, error) {
+//
+// isAbsentFromLog is true if the replicas have called the slot absent, which they also do for one that expired
+// before their restart. The store is then not asked for a slot that is more likely still to be saved.
+func (c *channel) readArchivedSlot(ctx context.Context, key media.PartKey, isAbsentFromLog bool) ([]byte, error) {
 	var segment archivedSegment
 	err := c.visitShow(ctx, func(show *catalog.Show) bool { return show.First <= key.Index && key.Index < show.Next }, func(show *catalog.Show) {
-		if number := show.Timeline.FindSegmentOfEntry(key.Index); show.Timeline.FindSegment(number) != nil {
+		number := show.Timeline.FindSegmentOfEntry(key.Index)
+		if own := show.Timeline.FindSegment(number); own != nil && (!isAbsentFromLog || own.ArchivedRevision > 0 && (!own.AwaitsParts(c.service.now()) || c.hasExpired(own))) {
 			segment = newArchivedSegment(show, number)
 		}
 	})

@@ -260,7 +260,7 @@ func (c *channel) buildSegmentFile(ctx context.Context, request fileRequest, nam
 		c.service.metrics.replayBuilds.Inc()
 		var content []byte
 		err = c.service.replays.run(ctx, func() error {
-			input, err := replay.LoadRendition(ctx, c.newSlotReader(plan), c.key.ID, plan, name.Rendition)
+			input, err := replay.LoadRendition(ctx, c.readSlots, c.key.ID, plan, name.Rendition)
 			if err != nil {
 				return err
 			}
@@ -302,13 +302,15 @@ type slotRequest struct {
 	channelKey
 	Track uint8  `json:"track"`
 	Index uint64 `json:"index"`
+	// IsAbsentFromLog is for readArchivedSlot.
+	IsAbsentFromLog bool `json:"absent_from_log,omitempty"`
 }
 
 func (c *channel) handleReadArchive(ctx context.Context, request slotRequest) ([]byte, error) {
 	if c.service.archive == nil {
 		return nil, errNoArchive
 	}
-	payload, err := c.readArchivedSlot(ctx, media.PartKey{Channel: c.key.ID, Track: media.Track(request.Track), Index: request.Index})
+	payload, err := c.readArchivedSlot(ctx, media.PartKey{Channel: c.key.ID, Track: media.Track(request.Track), Index: request.Index}, request.IsAbsentFromLog)
 	if position := slices.IndexFunc(slotErrors, func(known error) bool { return errors.Is(err, known) }); position >= 0 {
 		return append([]byte{byte(position)}, payload...), nil
 	}

@@ -129,7 +129,7 @@ type archiveFile struct {
 
 func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
 	plan := job.plan
-	input, err := replay.LoadAll(ctx, c.newSlotReader(plan), c.key.ID, plan)
+	input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, plan)
 	if err != nil || plan.IsArchived() && input.CountMissingSlots() >= plan.MissingCount {
 		return err
 	}
