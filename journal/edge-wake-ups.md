@@ -74,14 +74,16 @@ The first fix required a rate under three times the top bitrate, and broke `Test
 
 ## Other audiences
 
-One edge with 12 channels and 200 viewers, shared, one run of 16 s each, with whole parts. The differences are within this machine's noise, so the gains are not confirmed for these audiences. The runs with single frames were void: the edge found its machine busy and sent whole parts.
+One edge with 12 channels and 200 viewers, shared, one run of 16 s each. Cells are viewers per edge core at `355b521` and with the final code. The differences are within this machine's noise, so the gains are not confirmed for these audiences.
 
-| Viewers per edge core | `355b521` | Final code |
-|---|--:|--:|
-| Uniform popularity | 842 | 880 |
-| Sessions of 10 s, where both runs failed with refused joins | 810 | 722 |
-| One rendition | 926 | 950 |
-| Half of the viewers on LL-HLS | 822 | 839 |
+| Audience | Single frames | Whole parts |
+|---|---|---|
+| Uniform popularity | 589, 657 | 842, 880 |
+| Sessions of 10 s. Both runs with whole parts failed, with refused joins | 575, 618 | 810, 722 |
+| One rendition | 666, 616 with half again as much stolen time | 926, 950 |
+| Half of the viewers on LL-HLS | 641, 688 | 822, 839 |
+
+The first runs with single frames were void: the edge found its machine 72% busy and sent whole parts at a fifth of a core, for a p50 of 545 to 625 ms against 395 to 445. That rule had been added for machines that share their processors with a load generator. It also acted in three of four runs at full size, and was removed.
 
 ## Not kept
 

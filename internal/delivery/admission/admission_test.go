@@ -575,28 +575,16 @@ func TestStreamingViewersGetLongerChunksBeforeAnyoneIsRefused(t *testing.T) {
 	}
 }
 
-func TestStreamingViewersGetLongerChunksBeforeABusyMachineRedirects(t *testing.T) {
-	m := newModel(Limits{}, 100_000, "wa0")
-	node := m.nodes[0]
-	node.isStreaming, node.viewerCount, node.machineCapacity = true, 7000, 10_000
-	m.run(10*time.Second, nil)
-	require.Zero(t, node.WriteInterval())
-	node.viewerCount = 8000
-	m.run(5*time.Second, nil)
-	require.Equal(t, MaxWriteInterval, node.WriteInterval())
-	node.viewerCount = 5000
-	m.run(8*time.Second, nil)
-	require.Zero(t, node.WriteInterval())
-}
-
-func TestNodeWithinItsCPULimitStreamsOnABusyMachine(t *testing.T) {
-	node := New(Limits{HasCPULimit: true})
-	for step := range 50 {
-		node.Update(time.Duration(step)*Interval, Sample{
-			ViewerCount: 400, StreamingViewerCount: 400, LoopUtilization: 0.2, CPUUtilization: 0.25, Machine: Machine{ID: "shared", Utilization: 0.9},
-		})
+func TestLightlyLoadedNodeStreamsOnABusyMachine(t *testing.T) {
+	for _, limits := range []Limits{{}, {HasCPULimit: true}} {
+		node := New(limits)
+		for step := range 50 {
+			node.Update(time.Duration(step)*Interval, Sample{
+				ViewerCount: 400, StreamingViewerCount: 400, LoopUtilization: 0.2, CPUUtilization: 0.25, Machine: Machine{ID: "shared", Utilization: 0.9},
+			})
+		}
+		require.Zero(t, node.WriteInterval(), "%+v", limits)
 	}
-	require.Zero(t, node.WriteInterval())
 }
 
 func TestRecommendationsKeepASlowMachineFromRedirecting(t *testing.T) {

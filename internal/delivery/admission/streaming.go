@@ -26,14 +26,10 @@ func weighViewers(sample Sample, writeInterval time.Duration) float64 {
 	return float64(sample.ViewerCount) + furtherCost*float64(min(sample.StreamingViewerCount, sample.ViewerCount))
 }
 
-// updateWriteInterval gives up the delay of streaming viewers before the node becomes full or its machine busy.
+// updateWriteInterval gives up the delay of streaming viewers before the node becomes full.
+// The load of other programs does not count, since longer chunks would hardly lower it.
 func (c *Controller) updateWriteInterval(sample Sample) {
-	load := c.load.measureProcessors()
-	// A node with a CPU limit shares its machine by design, and cannot relieve it by more than that limit.
-	if !c.load.limits.HasCPULimit {
-		load = max(load, c.load.machine.Utilization/maxMachineUtilization)
-	}
-	switch {
+	switch load := c.load.measureProcessors(); {
 	case load < shortenLoad && c.reduction == 0:
 		c.writeInterval = max(0, c.writeInterval-shortenStep)
 	case load < lengthenLoad || sample.StreamingViewerCount == 0 || sample.ViewerCount < minViewerLimit:
