@@ -156,6 +156,10 @@ func TestReplayOfAnEncodersShowWithoutAnArchive(t *testing.T) {
 		require.NoError(t, running.Restart(t.Context(), origin, launcher.DiskEmpty))
 		require.NoError(t, running.Restart(t.Context(), findRegionalNode(running, "west").Name, launcher.DiskIntact))
 		waitForShows(t, running, "auction", hasFigures)
+		require.NoError(t, running.WaitUntilReady(t.Context(), origin))
+		require.NoError(t, running.Restart(t.Context(), origin, launcher.DiskEmpty))
+		require.NoError(t, running.WaitUntilReady(t.Context(), origin))
+		require.FileExists(t, filepath.Join(findRegionalNode(running, "east").DataDirectory, "shows", "auction.0.v1.json.gz"), "a ready node has the catalog")
 	})
 }
 

@@ -3,11 +3,15 @@ package shows
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
@@ -18,13 +22,20 @@ import (
 
 // A node has state only for the channels that have had entries. It learns of them from its disk, its peers and the saved entries.
 
-// syncedMarkName is an empty file. It shows that the node has learned of all catalogs of its peers since its disk was last empty.
+// syncedMarkName is an empty file. It shows that the node has copied all catalogs of its peers since its disk was last empty.
 const syncedMarkName = "synced"
+
+const (
+	// A node that starts on an empty disk asks its peers every firstRetryInterval. After firstContactTimeout, a silent one no longer keeps it unready.
+	firstRetryInterval  = 250 * time.Millisecond
+	firstContactTimeout = 2 * time.Second
+)
 
 // listedCopy is an element of the response of methodListCopies.
 type listedCopy struct {
 	channelKey
 	Position catalog.Position `json:"position"`
+	HasCopy  bool             `json:"has_copy,omitempty"`
 }
 
 type listCopiesRequest struct {
@@ -35,7 +46,7 @@ func (s *Service) handleListCopies(_ context.Context, request listCopiesRequest)
 	var copies []listedCopy
 	for _, c := range s.listChannels() {
 		if slices.Contains(c.getRecord().Replicas, request.Replica) {
-			c.update(func() { copies = append(copies, listedCopy{c.key, c.saved.position}) })
+			c.update(func() { copies = append(copies, listedCopy{c.key, c.saved.position, c.hasCopy}) })
 		}
 	}
 	return json.Marshal(copies)
@@ -60,20 +71,39 @@ func (s *Service) discoverChannels(ctx context.Context) {
 	}
 	s.hasListedChannels.Store(true)
 	delete(peers, s.env.Self.Name)
-	var calls sync.WaitGroup
+	var calls, reachableCalls sync.WaitGroup
+	startedAt := time.Now()
 	for name := range peers {
+		reachableCalls.Add(1)
 		calls.Go(func() {
+			stopWaiting := sync.OnceFunc(reachableCalls.Done)
+			defer stopWaiting()
 			for !s.env.Directory.Members().IsRemoved(name) && s.compareCopies(ctx, name) != nil && ctx.Err() == nil {
+				delay := firstRetryInterval
+				if time.Since(startedAt) > firstContactTimeout && s.env.Transport.Peer(name).Silent {
+					delay = retryInterval
+					stopWaiting()
+				}
 				select {
-				case <-time.After(retryInterval):
+				case <-time.After(delay):
 				case <-ctx.Done():
 				}
 			}
 		})
 	}
+	reachableCalls.Wait()
+	s.hasFetchedCopies.Store(true)
 	if calls.Wait(); ctx.Err() == nil && !s.isSynced.Swap(true) {
 		_ = statefile.WriteBytes(filepath.Join(s.getDirectory(), syncedMarkName), nil) // Without it, the next start waits for the peers again.
 	}
+}
+
+// checkReady keeps an operator from replacing the next disk before this one has the catalogs again.
+func (s *Service) checkReady() error {
+	if !s.isSynced.Load() && !s.hasFetchedCopies.Load() {
+		return errors.New("the node is copying the show catalogs from its peers")
+	}
+	return nil
 }
 
 func (s *Service) hasSyncedMark() bool {
@@ -81,18 +111,32 @@ func (s *Service) hasSyncedMark() bool {
 	return err == nil
 }
 
-// compareCopies schedules an exchange for each channel of which the peer called name has another copy.
+// compareCopies fetches the catalogs that the peer called name has and this node lacks, and schedules an exchange for those that differ.
 func (s *Service) compareCopies(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	listContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	copies, err := callJSON[[]listedCopy](ctx, s.env, name, methodListCopies, listCopiesRequest{s.env.Self.Name})
+	var fetches errgroup.Group
+	fetches.SetLimit(maxConcurrentReads)
+	copies, err := callJSON[[]listedCopy](listContext, s.env, name, methodListCopies, listCopiesRequest{s.env.Self.Name})
 	for _, listed := range copies {
-		if cluster.ValidateName("channel", listed.ID) == nil {
-			c := s.requireChannel(listed.channelKey)
-			c.update(func() { c.needsExchange = c.needsExchange || !c.hasCopy || c.saved.position != listed.Position })
+		if cluster.ValidateName("channel", listed.ID) != nil {
+			continue
+		}
+		c := s.requireChannel(listed.channelKey)
+		var request exchangeMessage
+		c.update(func() {
+			c.needsExchange, request = c.needsExchange || !c.hasCopy || c.saved.position != listed.Position, c.describeCopy()
+		})
+		if listed.HasCopy && !request.HasCopy {
+			fetches.Go(func() error {
+				if len(c.callPeers(ctx, []string{name}, request)) == 0 {
+					return fmt.Errorf("node %s has not sent the show catalog of channel %s", name, listed.ID)
+				}
+				return nil
+			})
 		}
 	}
-	return transport.IgnoreUnknownMethod(err)
+	return errors.Join(transport.IgnoreUnknownMethod(err), fetches.Wait())
 }
 
 // applyUpdate wakes the channels whose replicas may have changed.

@@ -80,6 +80,8 @@ type Service struct {
 	hasListedChannels atomic.Bool
 	// isSynced is true if the node would have a copy of any catalog that it replicates. See syncedMarkName.
 	isSynced atomic.Bool
+	// hasFetchedCopies is true once the node has the catalogs of the peers that it reaches.
+	hasFetchedCopies atomic.Bool
 
 	mutex    sync.Mutex // guards the fields below
 	channels map[channelKey]*channel
@@ -135,6 +137,7 @@ func New(env *service.Environment, log Log) (*Service, error) {
 	}
 	s.isSynced.Store(s.hasSyncedMark())
 	s.serveCalls()
+	env.Ready("shows", s.checkReady)
 	log.Observe(entryObserver{s})
 	return s, nil
 }
