@@ -25,8 +25,38 @@ Records of deleted channels were written into the stopped registry's snapshot. T
 | Of a regional node | 104 MB | 579 MB | 283 MB | 2,037 MB |
 | An empty regional node is ready after | 0.5 s | 6.2 s | 4.8 s | 23 s |
 
+## Memory
+
+The edge's 893 MB missed the target of 100 MB.
+
+| Option | Outcome |
+|---|---|
+| An edge loads records on demand | Not built. A cold join would wait for a regional node, requests for unknown IDs would reach that tier, and only edges would gain |
+| Packed records, copied and read in pages | Chosen. Every role gains, and the rules for 404 and for the withdrawal of access are unchanged |
+
+A record's common fields are packed without pointers, and any others are kept as JSON, so a new field cannot be lost. A page ends at a revision and an ID, because records can share a revision. Only the last page raises the directory's revision, and only to that of the first page.
+
+`BenchmarkDirectory` with 20 shows, on three cores with about 30% steal, one run each. Another cluster shared those cores during part of the second and third rows:
+
+| Other channels | Key replacement, median | Edge | Regional node | Its cores | Registry member | An empty edge is ready after |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 255 ms | 43 MB | 57 MB | 0.14 | 38 MB | 0.4 s |
+| 500,000 deleted | 471 ms | 125 MB | 152 MB | 0.16 | 806 MB | 29 s |
+| 500,000 idle, with replicas on other nodes | 280 ms | 115 MB | 2,122 MB | 0.16 | 703 MB | 22 s |
+| 20,000 idle, with replicas on the measured node | 598 ms | 46 MB | 187 MB | 0.27 | 77 MB | 1.5 s |
+
+An edge needs 72 to 82 MB for 500,000 channels. **The benchmark has not run with 2,000 shows**: its one attempt on a large machine failed on the size of the link emulator.
+
+| What we found on the way | Change |
+|---|---|
+| The cluster did not start within a minute. By reading, nodes with an empty directory asked the registry for every record in one response, timed out, and asked again, and the registry decoded its snapshot only to read the cluster ID | The registry refuses a caller that is over four pages behind, and that check skips the channels. The start takes 68 to 150 s on three cores |
+| An edge took 10.5 s for 100,000 records, since each page of 700 kB needs five round trips | Full pages are compressed: 22 to 30 s for 500,000 |
+| A regional node used 0.74 cores beside 500,000 idle channels of other nodes | Its periodic scans visit only channels that it has a stream of: 0.16 cores |
+| Each change of the membership would have visited every channel in one tick of the hub | One page a tick |
+| An edge kept a time for every ended channel | Only for those that ended in the last minutes |
+
 ## Not solved
 
-- **Memory.** Every node holds every record decoded, and downloads all of them as one JSON document. The target for an edge is 100 MB at 500,000. Packed records would be an estimated 150 bytes each, but the first download, each watcher's first update and the hub's list of standbys also hold or visit all records, so they must be paged too. The alternative is an edge that fetches records on demand, which changes when it can answer 404.
-- **Idle channels that are not deleted** each have a replication stream on three nodes. That was not measured.
-- The replica's periodic scans visit deleted channels under its lock, which may explain the 0.19%.
+- **A regional node keeps every record that is not deleted decoded**, and several of its services list all channels at its start. That took 2.1 GB.
+- **An idle channel costs each replica** about 6.5 kB and 6 µs a second. With 20,000 on a node, a key replacement took 2.3 times as long as in an empty cluster, 10 to 25 s after the shows had begun. The cause was not examined. 500,000 channels would need streams that are dormant until a host arrives.
+- The registry encodes its snapshot in one step, during which it answers nothing. That was not measured.
