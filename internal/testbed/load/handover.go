@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -31,15 +32,21 @@ const (
 	handoverKeyName = "session handover"
 )
 
+var errHandoverRefused = errors.New("refused")
+
 // dispatchSession is runSession, unless it hands the session over to another machine.
 func (g *Generator) dispatchSession(ctx context.Context, plan *sessionPlan) (bandwidth int) {
 	// The viewers of a lost site try it first, and then stay at the next node.
 	position := slices.IndexFunc(plan.Nodes, func(node int) bool { return !g.Scenario.IsStopped(g.nodes[node].Node, plan.Start, plan.Start) })
 	if target := plan.Nodes[max(position, 0)]; !g.isBoundTo(target) {
-		if err := g.handOver(ctx, plan, target); err != nil && ctx.Err() == nil {
+		switch err := g.handOver(ctx, plan, target); {
+		case err == nil:
+			return plan.InitialBandwidth
+		case errors.Is(err, errHandoverRefused) || errors.Is(err, syscall.ECONNREFUSED):
 			g.invalidate("hand a session over to the generator of %s: %v", g.nodes[target].Name, err)
+			return plan.InitialBandwidth
 		}
-		return plan.InitialBandwidth
+		// The network is saturated. The session runs here, and its late start counts against the run's validity.
 	}
 	return g.runSession(ctx, plan)
 }
@@ -69,7 +76,7 @@ func (g *Generator) handOver(ctx context.Context, plan *sessionPlan, node int) e
 		return err
 	}
 	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
-		return fmt.Errorf("status %d", response.StatusCode)
+		return fmt.Errorf("%w with status %d", errHandoverRefused, response.StatusCode)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -71,5 +72,16 @@ func TestSessionOfALostSiteRunsOnTheMachineOfItsNextNode(t *testing.T) {
 	cancel()
 	workers.Wait()
 	assert.Empty(t, received)
-	assert.Equal(t, []string{"hand a session over to the generator of seoul-edge-1: status 401"}, sender.Recorder.(*checker.Checker).Result().Problems)
+	assert.Equal(t, []string{"hand a session over to the generator of seoul-edge-1: refused with status 401"}, sender.Recorder.(*checker.Checker).Result().Problems)
+}
+
+func TestSessionRunsAtItsHomeIfTheHandoverBreaksOff(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	g := newBoundGenerator(t, "new-york-edge-0", "new-york-edge-1", server.Listener.Addr().(*net.TCPAddr).Port)
+	g.start, g.channels, g.sessions.traces = time.Now(), g.Scenario.ListChannels(), map[*sessionTrace]struct{}{}
+	g.dispatchSession(t.Context(), &sessionPlan{Nodes: []int{1}, Bandwidth: []scenario.BandwidthStep{{Kbps: math.Inf(1)}}})
+	result := g.Recorder.(*checker.Checker).Result()
+	assert.Empty(t, result.Problems)
+	assert.EqualValues(t, 1, result.JoinLag.Summarize().Count)
 }
