@@ -20,4 +20,6 @@ A keyframe's chunk can arrive before the message that ends the previous part. Th
 
 The three `P1.read_back` were refused connections to nodes that were still restarting.
 
-The five `P1.content` are probably the load generator's. Its ledger forgets a frame's hash at the first acknowledgement, and a frame can be acknowledged in a backlog record and in a part. In one channel, a record was acknowledged for frames 798 to 817 and a part for 816 to 821. Two other parts were "acknowledged from frame 0", which is what a forgotten frame gives. The data was not kept, so this is not proven, and the ledger is not fixed.
+The five `P1.content` are probably the load generator's. Its ledger forgets a frame's hash at the first acknowledgement, and a frame can be acknowledged in a backlog record and in a part. In one channel, a record was acknowledged for frames 798 to 817 and a part for 816 to 821. Two other parts were "acknowledged from frame 0", which is what a forgotten frame gives. The data was not kept, so that run cannot be checked again.
+
+The publisher reports a saved range whole if any of its frames is new, so overlapping acknowledgements are within its contract. A test with two such ranges gave the same symptoms: a part "from frame 0" and a wrong digest. It also showed a second error: the frames counted as saved twice, which could hide as many lost ones. The ledger now keeps each frame, and compares every acknowledged range as before. No `P1.content` appeared in over 6 million read-backs [on separate machines](scale-with-streaming.md).

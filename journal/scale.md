@@ -181,6 +181,36 @@ We tried to reproduce it on 24 machines, with 90,000 viewers and a surge of 40,0
 
 The second full run, in docs/scale.md, has the changes, half the payload, and rare channels at their owner. We cannot say which of the three kept it stable. Its read-back for the lost region needs more than the 60 s that we gave it, probably because every part near a fault is read from another region, 96 at a time.
 
+## Notes on the runs at 1569bfe
+
+[scale-with-streaming.md](scale-with-streaming.md) has the later runs, and corrects the first point below.
+
+### What seemed to limit the last full run
+
+- **A lost site's viewers go to the nearest site until it is full.** The viewers of ten nodes went to a site of five. Four of its machines then averaged 77 to 86% CPU and reached 99%, against a median of 54% elsewhere. About two thirds of such a machine's load is its generator and its tunnel, which [admission](../docs/reference/admission.md) sees only once the edge's own loops are late.
+- **Repair was slow in these runs**, which copied single parts. [Bulk repair](../docs/reference/replication.md#bulk-repair) has not been measured at this scale.
+
+### Method
+
+- Virtual machines with 8 vCPUs of AMD EPYC and 32 GB: 205 with one edge node and its viewers, 23 with one regional node, and 6 with the hosts. Controllers and the registry ran on regional machines. Their hosts withheld up to half of some machines' time. Clocks were aligned first.
+- Traffic between machines went through tunnels with an MTU of 60,000 bytes, with the round trips of [sobel-239.yaml](../scenarios/topologies/sobel-239.yaml) between regions and 20 ms inside one.
+- Video was 40, 36 and 33 kbit/s, against 2,500, 1,200 and 500, and **audio was half** of its 64 kbit/s. Frame rates and part rates were real. Hosts sent every 50 ms. With twice that payload, a tenth of the edge machines saturated in an earlier run.
+- Every viewer had real connections and was checked: 90% on the push stream with one response (`push-single`), and 10% on LL-HLS. Their last mile was loopback, until they failed over. Viewers of a rare channel used its owner in the site.
+- The cap applied to the links' datagrams, with a queue of 200 ms on each machine of the region: 90% of it for the regional machines and 10% for the edges. Sites were frozen with SIGSTOP.
+
+`livedge init --expose-admin` wrote the nodes, and each machine ran its shard as [scenarios.md](../docs/reference/scenarios.md#several-machines) describes. `scenarios/tools/plot_report.py` draws the figure from the report; it leaves out viewing for which the schedule allows no video.
+
+### Faults under 2,000 channels
+
+These runs have one machine of 4 or 8 vCPUs for each node, real delay and loss, and reduced payload. Each run had a machine whose host withheld 27 to 64% of its time in some second, which the schedule does not excuse. P1 held in every run.
+
+| Scenario | Passes | Longest audio gap | The failures |
+|---|--:|--:|---|
+| `regional-degradation` | 1 of 3 | 483 to 577 ms | Late video parts without a fault on their path: 625 in one run, starting before the first fault, and 26 in the other, starting with the cap. There, unaffected viewers' p99 rose by 195 ms, against a limit of 142 |
+| `flapping-link` | 1 of 3 | 515 ms, 655 ms, 16 s | 64 late video parts in one run. In the other, an edge was overloaded from before the first fault |
+| `regional-degradation-without-replica` | 0 of 3 | 544 ms, 1.4 s, 6.6 s | In all, video returns later than P4 allows, for 7 to 247 viewers. Two runs also have late video without a fault |
+| `site-loss-repair` | 0 of 3 | 1.3 s, 1.8 s, 19 s | All have violations before the loss, and machines that are over 80% busy. The worst second from 5 s after it has 14 to 36% of viewers out of budget. In one run, with a slow regional node and no spare replica, 134,172 frames were still unacknowledged at the end |
+
 ## What to try next
 
 1. Spread a lost site's viewers over all sites of its region by their spare capacity, instead of filling the nearest.
