@@ -30,7 +30,7 @@ All have 2,000 channels on 45 machines of 8 vCPUs. A and B, C to E, F and G, H a
 
 ## What they found
 
-**Redirects made a slow machine slower (A, B).** Its edge sent joins elsewhere, but the generator stayed, and those viewers now crossed the tunnel. Whole parts changed nothing, which ruled out streaming as the cause. Each session now runs on the machine of the node that `/edges` names, and `/edges` passes over a busy machine from 55%. That replaced the generators' own table of owners. In E, a machine with 63% steal then ran a quarter of its neighbours' generator load.
+**Redirects made a slow machine slower (A, B).** Its edge sent joins elsewhere, but the generator stayed, and those viewers now crossed the tunnel. Whole parts changed nothing, which ruled out streaming as the cause. Each session now runs on the machine of the node that `/edges` names, and `/edges` passes over a busy machine from 55%. That replaced the generators' own table of owners. In E, a machine with 63% steal then ran about a third of a neighbour's generator load.
 
 **Passing over a busy owner was a mistake (C, D).** It took a node from about 550 channels to 1,300, and forwarding a channel costs its owner more than its few viewers do. The first join of each window now always goes to the owner, which gave 700 to 900 in F. Redirects still scatter channels in an overload (H, L).
 
