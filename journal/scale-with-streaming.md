@@ -53,7 +53,7 @@ In the link simulation, a receiver that reads up to 150 ms late for 1.5 s had 30
 - **The tunnel saturates at 0.9 cores.** It batches: one machine served 7,000 remote viewers at that figure with no violation.
 - **The tunnel waits for the processor behind our programs.** It already has a higher priority.
 - **A probe finds the slow machines.** It finds the worst, but machines with 1% steal in the probe had 38% under load.
-- **Lengthening chunks from 72% of the machine leaves enough room.** It held every machine at 70%, and on a developer's machine it turned streaming off in small runs.
+- **Lengthening chunks from 72% of the machine leaves enough room.** It held every machine at 70%, and on a developer's machine it turned streaming off in small runs. It was removed after these runs.
 
 ## Open
 
