@@ -53,9 +53,9 @@ The review tester, a model, read every changed test. No scenario and no threshol
 | Test | Change | State |
 |---|---|---|
 | The playout buffer's handover test | It announces the handover, and allows 6 s and not 2 s for the delay to return | The unannounced pause is back as two tests: one with a minimum delay, and the expected failure LIVE-14 |
-| `TestLatePartsThatArriveInTimeAddNoDelay` | Parts are 25 ms late, not 120 ms | With 50 ms the delay rises by 25 ms, by design |
-| `TestDelayIsNormalSoonAfterAFault` | The same upper bound after 5 s, but the new, lower target only after 7 s | Left |
-| The browser's two rejoin tests | Their proxy hides `adapts` | Alignment at a rejoin is untested in Chromium where the edge chooses the rendition |
+| `TestLatePartsThatArriveInTimeAddNoDelay` | Parts are 25 ms late, not 120 ms | With 50 ms the delay rises by 25 ms, by design. The original is back, with a minimum delay of 780 ms |
+| `TestDelayIsNormalSoonAfterAFault` | The same upper bound after 5 s, but the new, lower target only after 7 s | The original is back, with a minimum delay of 780 ms. The short buffer now has 6 s, and is up to 100 ms late at 5 s |
+| The browser's two rejoin tests | Their proxy hides `adapts` | The test of a long show now also runs where the edge chooses. A return between keyframes is tested only where the player does |
 | `TestSellerFollowsAnUplinkThatCollapses` | Its times are checked only with `-measure` | Left |
 | `TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks` | 64 ms, not 50 | The margin is now whole audio frames |
 | The emulator's capped last mile | It hides one round trip of its queue from the server, not 200 ms | That helps the edge's adaptation, whose results over the kernel's TCP are worse |
