@@ -85,6 +85,10 @@ One edge with 12 channels and 200 viewers, shared, one run of 16 s each. Cells a
 
 The first runs with single frames were void: the edge found its machine 72% busy and sent whole parts at a fifth of a core, for a p50 of 545 to 625 ms against 395 to 445. That rule had been added for machines that share their processors with a load generator. It also acted in three of four runs at full size, and was removed.
 
+## Delay
+
+`steady.yaml` for 25 s with 4% of its viewers, 6% of its channels and half of its sites, shared, in three alternating runs. Push viewers' p50 and p99 were 495 and 720, 465 and 630, 480 and 645 ms at `355b521`, and 480 and 675, 475 and 635, 465 and 615 with the final code, which has other changes to players too. Those edges have too few connections for a wake-up interval. At full size it is about 2 ms, and the scenario was not run there. `site-load.yaml`, with the full 8 ms, had a p99 of 355 ms in its best run, against 350 before.
+
 ## Not kept
 
 | Option | Result |
