@@ -30,7 +30,7 @@ One run each, on a 32-core virtual machine. [players.md](../docs/reference/playe
 
 | Scenario | Result |
 |---|---|
-| `site-loss` | **Failed**, with 5.8% out of budget and 4,213 `P3.gap_cause`, the first before any fault. It ran first on a fresh machine, whose processors waited 451 s for the host during it and `steady`. So it neither confirms nor excludes a regression |
+| `site-loss` | **Failed**, with 5.8% out of budget and 4,213 `P3.gap_cause`, the first before any fault. It ran first on a fresh machine, whose processors waited 451 s for the host during it and `steady`. So it neither confirms nor excludes a regression. A run with 7% of the viewers passed, with 0.39% out of budget |
 | `steady` | No violation |
 | `rolling-restart` | **Failed** with 20.4 s on hold. 14.4 s were in three bursts of one region each, at about 113, 122 and 133 s, while its edges restarted. The rest was scattered. The cause of the bursts is not known |
 | `recovery-pause` | It met its limit of 1% out of budget, but **failed** with 21 `P4.silence` of up to 2.08 s. In a scaled run's trace, the first entries after the pause came 1.7 s late and had only filler, so the time goes before the edge |
