@@ -35,6 +35,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Memory of a regional node](regional-memory.md) | The collector's headroom follows the memory that it scans |
 | [Clocks and retention](clocks-and-retention.md) | Each region has one vote on cluster time |
 | [Bulk repair](bulk-repair.md) | Ranges from all peers, paced by their effect on live media. Full payload missed the target |
+| [Replay and the archive](replay-and-archive.md) | A fold over the log gives shows and segments, in MPEG-TS because ffmpeg 5.1 cannot seek in fMP4 |
 
 ## Links and distribution
 
