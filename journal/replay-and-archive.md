@@ -39,7 +39,7 @@ Profile of one regional node with 12 channels at 4.3 Mbit/s, 24 s, S3, one run e
 | First version | 1.55 s |
 | The source file takes the written frames from the builder, in place of parsing the segment again (0.35 to 0.06 s), and segment buffers are reused (0.32 to 0.15 s) | 0.81 s |
 
-Most of the cost was new memory and not the muxing. [The manual](../docs/reference/replay.md#measured) has the cluster's figures.
+Before that change, a cluster with 8 channels took 12% more with S3 and 16% more with a directory. Most of the cost was new memory and not the muxing. [The manual](../docs/reference/replay.md#measured) has the cluster's figures.
 
 ## Wrong guesses
 
@@ -47,6 +47,7 @@ Most of the cost was new memory and not the muxing. [The manual](../docs/referen
 - **A deleted channel can be finished from the cataloger's own disk.** The second tester, a model, restarted a replica that had missed 29 s, after the deletion. It archived slates. The cataloger now asks every disk, and takes the copy of the highest epoch.
 - **An entry's times are those of its frames.** Entries of release 65ef63e only estimate them, and the same tester found a keyframe in no segment. The named times now select the segment. Without that, 26 of the stored logs of that release lack a keyframe.
 - **What is within `retention` is in the log.** Not after an operator raises it: clips of archived time answered 404.
+- **A catalog is safe on three disks.** A script that replaced them in turn, each after `/readyz`, lost 3 and 8 of 20 catalogs, and a restore lost all. Readiness now waits for them, and the archive has a list of its shows.
 - **The peak is the largest sum of one second.** Two viewers gave 3. Leaving out the viewers on hold, and requiring two seconds, gave 2.
 - **Figures may be copied within 2 s.** A test read them, killed the node, and read smaller ones. A list now copies them before it answers.
 - **A generic cache can assert its value's type.** A failed load of an interface value panicked, which crashed a regional node when the store lacked a file. The seek measurement found it.
