@@ -40,6 +40,10 @@ One rendition of 1.5 Mbit/s, a viewer on 700 kbit/s, and no transcoder yet.
 
 The two causes were fixed together, so neither has its own figure.
 
+## Scarce cores
+
+In `transcoding.yaml`, one run each, the time without a picture was 60,328 s with no transcoding, 20,354 s with the most popular channels first, and 20,158 s with `auto`. Ranking by underserved viewers for each core gained nothing measurable over popularity, probably because every channel has the same share of slow viewers. No scenario has channels that differ in it.
+
 ## Wrong guesses
 
 - `index.m3u8` omitted a derived rendition that was absent from the newest entry. On one busy core the transcoder is often late, and hls.js, which reads that list once, then had only the host's rendition. It is now omitted only if absent from the whole window.
