@@ -61,3 +61,7 @@ An edge that made them would subscribe to the channel, so a page of 50 channels 
 A `sidx` or a duration in the header would change every checksum. A dry run for the size would read everything twice, and fail at the edge of retention. So the export goes to an unnamed file, which serves any range.
 
 Keeping the first scan's records in memory would save up to three scans of the index. It failed three tests of the export, one on memory and two on entries that vanish between scans, and was dropped. A scan is about 2% of the bytes, and a range request now needs none.
+
+## A playlist that went back
+
+A tester, a model, paused a channel's first replica for 12 s. For a second after it resumed, it listed 2 or 3 fewer segments than another replica had, because its own log did not yet know that it was behind. Each listing of a running show now confirms the log's end with the replicas, and concurrent requests share one scan. Confirming only once a second was rejected, because two replicas could then still differ by a segment. `TestReplayPlaylistDoesNotShrinkWhenAPausedReplicaResumes` failed in 2 of 3 runs before, and in none of 3 after.

@@ -53,6 +53,8 @@ type channel struct {
 	hasCopy bool
 	// exchangedAt is when a majority last compared their copies. It is zero after a change of the cataloger.
 	exchangedAt time.Time
+	// confirmedAt is the start of the latest advance that has confirmed the log's end.
+	confirmedAt time.Time
 	cataloger   string
 	// needsExchange is true if another replica may have a later copy. replicas is that of the last step.
 	needsExchange bool
@@ -238,10 +240,13 @@ func (c *channel) step(ctx context.Context, isCataloger bool) error {
 
 // advance adds the log's new entries to the catalog. With confirms, it has every entry that was saved before the call.
 func (c *channel) advance(ctx context.Context, confirms bool) error {
+	requestedAt := time.Now()
 	return c.updates.run(ctx, func() error {
-		s, record := c.service, c.getRecord()
+		s, record, startedAt := c.service, c.getRecord(), time.Now()
 		var needsExchange, isOverdue bool
 		c.update(func() {
+			// The calls that have waited for one scan share it.
+			confirms = confirms && (c.confirmedAt.Before(requestedAt) || c.catalog.IsPartial)
 			isStandby := c.cataloger != s.env.Self.Name
 			needsExchange = c.needsExchange || c.exchangedAt.IsZero() || (isStandby || c.catalog.IsPartial && confirms) && time.Since(c.exchangedAt) > stepInterval
 		})
@@ -271,7 +276,11 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		if !record.Deleted && c.getRecord().Deleted {
 			return errors.New("the channel was deleted during the scan of its index")
 		}
-		c.update(func() { c.finishAdvance(record, isOverdue && c.catalog.NextIndex == nextIndex) })
+		c.update(func() {
+			if c.finishAdvance(record, isOverdue && c.catalog.NextIndex == nextIndex); confirms {
+				c.confirmedAt = startedAt
+			}
+		})
 		return nil
 	})
 }

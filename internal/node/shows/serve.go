@@ -163,6 +163,12 @@ type fileRequest struct {
 }
 
 func (c *channel) handleReadFile(ctx context.Context, request fileRequest) ([]byte, error) {
+	if c.isGrowingListing(request) {
+		// Another replica may have listed more, and after a pause this one does not yet know that it is behind.
+		if err := c.advance(ctx, true); err != nil {
+			return nil, err
+		}
+	}
 	file, err := c.readFile(ctx, request)
 	if err == nil && file.Status == FileAbsent {
 		// Another replica may have listed it already.
@@ -181,6 +187,16 @@ func (c *channel) handleReadFile(ctx context.Context, request fileRequest) ([]by
 	}
 	file.AccessVersion = c.getRecord().AccessVersion
 	return file.encode(), nil
+}
+
+// isGrowingListing reports whether request names a playlist or the description of a running show.
+func (c *channel) isGrowingListing(request fileRequest) (isGrowing bool) {
+	name, isValid := replay.ParseName(request.Name)
+	c.update(func() {
+		show := c.catalog.FindShow(request.ShowID)
+		isGrowing = isValid && name.Kind < replay.KindSegment && show != nil && !show.HasEnded
+	})
+	return isGrowing
 }
 
 var errNoSegment = errors.New("the show has no complete segment yet")

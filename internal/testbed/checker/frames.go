@@ -27,7 +27,9 @@ type trackFrames struct {
 	newest    frameRun
 	hasChunks bool
 	// followsFiller is true after a chunk without host frames, which is the rest of a part that lacks the track.
+	// It explains only the frames that are missing up to the part after fillerIndex.
 	followsFiller bool
+	fillerIndex   uint64
 }
 
 // frameRun is a whole part, or consecutive chunks with one index.
@@ -52,7 +54,7 @@ func (s *session) checkChunk(event *history.Event) {
 	if s.frames.tracks[event.Track].hasChunks = true; event.Frames.Count > 0 {
 		s.addFrames(event)
 	} else {
-		s.frames.tracks[event.Track].followsFiller = true
+		s.frames.tracks[event.Track].followsFiller, s.frames.tracks[event.Track].fillerIndex = true, event.Index
 	}
 }
 
@@ -71,7 +73,7 @@ func (s *session) addFrames(event *history.Event) {
 	isLater := run.mediaStart > newest.mediaStart
 	switch {
 	case !newest.hasFrames() || !isSameGeneration || !track.hasChunks:
-	case isLater && (run.firstFrame == newest.nextFrame || run.firstFrame > newest.nextFrame && track.followsFiller):
+	case isLater && (run.firstFrame == newest.nextFrame || run.firstFrame > newest.nextFrame && track.followsFiller && run.index <= track.fillerIndex+1):
 	case isLater && run.firstFrame > newest.nextFrame:
 		if !s.hasHostEvent(scenario.HostDuplicate, frames.Capture) && !s.hasHostEvent(scenario.HostSuspend, frames.Capture) {
 			s.frames.holes = append(s.frames.holes, frameHole{event.Track, newest.nextFrame, run.firstFrame, newest.index, run.lastIndex, event.Time})

@@ -144,6 +144,10 @@ func TestChunkSequence(t *testing.T) {
 			omitFrames(303, 305)(f)
 			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
 		}), nil},
+		{"skipped frames beyond the part that has filler", nil, withChunks(func(f *fixture) {
+			omitFrames(303, 320)(f)
+			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+		}), []Rule{RuleSkip, RuleDelay}},
 		{"skipped frame long after filler", nil, withChunks(func(f *fixture) {
 			omitFrames(400, 400)(f)
 			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
