@@ -123,6 +123,7 @@ func (f *fixture) getChannel() *cluster.Channel {
 func (f *fixture) startService(node *servicetest.Node) {
 	service, err := New(node.Environment, f)
 	require.NoError(f, err)
+	service.SetExpiryHold(func() (time.Time, bool) { return time.Unix(0, 0), f.isExpiryHeld.Load() })
 	f.prepareService(service)
 	// An origin leaves a node that is short of CPU, as every node is on a busy test machine.
 	service.readCPUTime = func() time.Duration { return 0 }
@@ -146,7 +147,6 @@ func (f *fixture) startService(node *servicetest.Node) {
 		}
 		return health
 	}
-	service.SetExpiryHold(func() (time.Time, bool) { return time.Unix(0, 0), f.isExpiryHeld.Load() })
 	service.OnOrigin(func(origin *Origin) { f.elected <- origin })
 	f.services[node.Self.Name] = service
 	f.runningNodes.Store(node.Self.Name, true)
