@@ -91,7 +91,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The cuts, as viewers see them](placement-cuts.md) | They differ little in delay |
 | [Scarce capacity](placement-scarcity.md), [its runs](placement-runs.md) | Rendition caps and steering bring the gain |
 | [Fair baselines](placement-baselines.md) | Fixed strategies with the same caps and steering come close to the controller |
-| [Placement buys delay](placement-buys-delay.md) | The controller wins at middle capacities, and not at the lowest or highest |
+| [Placement buys delay](placement-buys-delay.md) | The controller wins at middle capacities of the input that it was tuned to, and loses with flatter popularity |
 | [Status](status.md) | The status follows what players report |
 | [Late viewers by cause](late-viewers-by-cause.md) | Only a fault of the delivery degrades a site |
 | [The cost of a directory change](directory-cost.md) | It no longer grows with the directory. Memory still does |

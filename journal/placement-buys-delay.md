@@ -65,3 +65,7 @@ The model has no queueing, so an edge near its limit adds no delay there. It pro
 `regional-overload.yaml` at 180% in place of 150% passed in one of two runs on an idle machine. The other had an audio gap of 2,177 ms, so the file stays at 150%.
 
 `regional-degradation.yaml` limited its baseline to 770 ms, from the old playout floor. The limit is now 420 ms, from the path, and has not been run. At 0.12 of its size the scenario had no violation, and failed one threshold: other regions' p99 after the faults was 55 ms above the baseline, against a limit of 50.
+
+## A held-out input
+
+After the work above, the scenario ran once for each of three strategies with a Zipf exponent of 0.7 and seed 2. The controller had 83,993 late viewer-seconds over the four sites, `most-popular-first` 74,315 and `shortest-budget-first` 85,155. The controller also had 1,557 violations, mostly of admission, where `most-popular-first` had none. The model had predicted no such loss. The cause has not been traced, and two CPU constants had been lowered since the first runs.
