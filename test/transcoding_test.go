@@ -171,8 +171,14 @@ func TestDerivedRenditionsSurviveTheLossOfTheirNodes(t *testing.T) {
 	channel, edgeURL := createTranscodedChannel(t, running, "show", cluster.TranscodeAlways), running.InSite("west-1")[0].HTTPURL
 	startSingleRenditionShow(t, formatStreamURL(startGateway(t, running, findRegionalNode(running, "north")), channel))
 	first := waitForTranscoding(t, running, "show", transcoding.StateRunning, "")
-	variants := regexp.MustCompile(`(?m)^v\d/`).FindAllString(waitForBody(t, edgeURL+"/live/show/index.m3u8"), -1)
-	require.Len(t, variants, 1+len(first.Renditions))
+	// The origin reports the stage before an entry with its tracks has reached the edge.
+	var variants []string
+	waitUntil(t, 10*time.Second, func() error {
+		if variants = regexp.MustCompile(`(?m)^v\d/`).FindAllString(waitForBody(t, edgeURL+"/live/show/index.m3u8"), -1); len(variants) != 1+len(first.Renditions) {
+			return fmt.Errorf("index.m3u8 has the variants %v, expected %d", variants, 1+len(first.Renditions))
+		}
+		return nil
+	})
 	lowest := strings.TrimSuffix(variants[len(variants)-1], "/")
 	stopObserving := observeTracks(t, edgeURL, "show", "v0", lowest)
 	slow := watchShow(t, setLastMile(t, running, "west-1", slowLastMile), client.ProtocolPush)
