@@ -10,18 +10,31 @@ import (
 	"testing"
 )
 
-// bugVariable names the environment variable with the ID of the bug whose tests run as ordinary tests.
-const bugVariable = "LIVEDGE_KNOWN_BUG"
+const (
+	// bugVariable names the environment variable with the ID of the bug whose tests run as ordinary tests, or allBugs.
+	bugVariable = "LIVEDGE_KNOWN_BUG"
+	allBugs     = "all"
+)
+
+// SkipUnlessSelected skips t, a test of an open or a planted bug, unless LIVEDGE_KNOWN_BUG is "all".
+func SkipUnlessSelected(t *testing.T) {
+	t.Helper()
+	if os.Getenv(bugVariable) != allBugs {
+		t.Skipf("the tests of open and planted bugs need %s=%s, which .ci/known-bugs sets", bugVariable, allBugs)
+	}
+}
 
 // ExpectFailure runs body, which asserts the behaviour that the bug bugID breaks, in a child process and
 // logs its result. Neither result fails t, because some bugs depend on timing. The call must be the only
-// statement of its test. With LIVEDGE_KNOWN_BUG set to bugID, body runs in t itself.
+// statement of its test. With LIVEDGE_KNOWN_BUG set to bugID, body runs in t itself. With any other value
+// than "all", t is skipped.
 func ExpectFailure(t *testing.T, bugID string, body func(t *testing.T)) {
 	t.Helper()
 	if os.Getenv(bugVariable) == bugID {
 		body(t)
 		return
 	}
+	SkipUnlessSelected(t)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+pattern)
 	command.Env = append(os.Environ(), bugVariable+"="+bugID)

@@ -10,6 +10,7 @@ func TestBodyRunsAndNeitherResultFailsTheTest(t *testing.T) {
 	const directoryVariable = "KNOWNBUG_OUTPUT_DIRECTORY"
 	if os.Getenv(directoryVariable) == "" {
 		t.Setenv(directoryVariable, t.TempDir())
+		t.Setenv(bugVariable, allBugs)
 	}
 	for name, finish := range map[string]func(*testing.T){"fails": (*testing.T).FailNow, "passes": func(*testing.T) {}} {
 		markerPath := filepath.Join(os.Getenv(directoryVariable), name)
@@ -23,6 +24,16 @@ func TestBodyRunsAndNeitherResultFailsTheTest(t *testing.T) {
 			if _, err := os.Stat(markerPath); err != nil {
 				t.Errorf("the body did not run: %v", err)
 			}
+		})
+	}
+}
+
+func TestBodyOfAnUnselectedBugIsSkipped(t *testing.T) {
+	for _, selection := range []string{"", "EXAMPLE-2"} {
+		t.Run("selection="+selection, func(t *testing.T) {
+			t.Setenv(bugVariable, selection)
+			ExpectFailure(t, "EXAMPLE-1", (*testing.T).FailNow)
+			t.Errorf("the test was not skipped with %s=%q", bugVariable, selection)
 		})
 	}
 }
