@@ -28,6 +28,13 @@ All have 2,000 channels on 45 machines of 8 vCPUs. A and B, C to E, F and G, H a
 | L | A handover that times out runs at home | 150,000 whole parts | 1.29% | 159,000 | None in the first 50 s |
 | M | | 75,000, a fifth streaming | 0.32% | 3,668 | |
 
+## Questions for the next rehearsals
+
+Runs A to M had the rule that lengthened chunks on a busy machine, and machines near saturation. On one machine, a streaming viewer costs its generator 0.6 ms a second and its edge 0.3 ms, so 150,000 need more cores than one machine has.
+
+1. **With twice the edge machines, so that none is near saturation, is `sobel-tenth.yaml` without violations, apart from measured pauses of machines?**
+2. **Is it so with whole parts and 6,600 viewers on a machine?** That is the lowest density at which 1.5 million fit the 2,048 vCPUs that we can get. If so, the full run follows.
+
 ## What they found
 
 **Redirects made a slow machine slower (A, B).** Its edge sent joins elsewhere, but the generator stayed, and those viewers now crossed the tunnel. Whole parts changed nothing, which ruled out streaming as the cause. Each session now runs on the machine of the node that `/edges` names, and `/edges` passes over a busy machine from 55%. That replaced the generators' own table of owners. In E, a machine with 63% steal then ran about a third of a neighbour's generator load.
