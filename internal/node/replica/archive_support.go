@@ -8,32 +8,6 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// maxHeldDiskPercent is the disk use up to which parts wait for the archive. The rest is left for live media.
-const maxHeldDiskPercent = 85
-
-// SetExpiryHold keeps the parts from the result of getHold on, for as long as the disk has room. Call it before Run.
-func (s *Service) SetExpiryHold(getHold func() (from time.Time, isHeld bool)) {
-	s.getExpiryHold = getHold
-}
-
-// limitCutoff returns the cutoff that the expiry hold allows in place of cutoff. Only expire calls it.
-func (s *Service) limitCutoff(cutoff int64) (limited int64, isHeld bool) {
-	if s.getExpiryHold == nil {
-		return cutoff, false
-	}
-	from, isHeld := s.getExpiryHold()
-	// A scan omits what the next step removes, and an entry can precede its capture time.
-	limited = max(from.Add(-s.getExpiryStep()-captureTimeSlack).UnixMilli(), s.cutoff)
-	if health := s.store.GetHealth(); health.Full || health.UsedBytes > health.CapacityBytes/100*maxHeldDiskPercent {
-		// The oldest parts go first, one step at a time.
-		limited = max(limited, s.cutoff+max((cutoff-s.cutoff)/segmentsPerRetention, s.getExpiryStep().Milliseconds()))
-	}
-	if !isHeld || limited >= cutoff {
-		return cutoff, false
-	}
-	return limited, true
-}
-
 // ReadLocal returns the payload of a slot that this node holds and knows to be on two disks, or nil.
 func (s *Service) ReadLocal(key media.PartKey) []byte {
 	if isWithheld, isProvisional := s.getConfirmation(key); isWithheld || isProvisional {

@@ -9,7 +9,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/config"
 )
 
-// A spare has expired those parts, and would not copy them.
+// A spare may have no room for those parts.
 func TestDrainWaitsWhilePartsWaitForTheArchive(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(node *config.Node) { node.Retention = 2 * time.Second }, "a", "b", "c", "d")

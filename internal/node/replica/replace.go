@@ -117,7 +117,7 @@ func (s *Service) selectChange(channel string, set *cluster.ReplicaSet) (setChan
 		change, isPossible := setChange{Change: planned, channel: channel, set: *set}, true
 		if replicaIndex := slices.Index(config.Replicas, planned.Replaced); replicaIndex >= 0 {
 			change.spare, isPossible = s.selectSpare(channel, config, replicaIndex)
-			// A spare copies nothing beyond its retention, so a drain would give up a copy of the parts that wait for the archive.
+			// A spare may have no room for the parts that wait for the archive, or have expired them, so a drain could give up a copy.
 			isPossible = isPossible && (!s.isExpiryHeld || s.getSilence(planned.Replaced) >= replacementDelay)
 		}
 		if isPossible {

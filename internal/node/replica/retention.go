@@ -50,6 +50,7 @@ func (s *Service) serveRetentionChecks() {
 	transport.Serve(s.env.Transport, cutoffMethod, func(_ context.Context, _ string, retention time.Duration) (int64, error) {
 		return s.store.GetProvenCutoff(retention), nil
 	})
+	transport.Serve(s.env.Transport, holdMethod, s.handleHold)
 }
 
 // hasExpired reports whether this node's retention has passed the end of a generation, and has left no entry of it.

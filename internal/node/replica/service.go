@@ -123,9 +123,10 @@ type Service struct {
 	wasDiskSlow, refusesChunks bool
 	// leavingSince is when the node was first seen to be leaving, or zero.
 	leavingSince time.Time
-	// cutoff is the time, in Unix milliseconds, before which parts have expired.
+	// cutoff is the time, in Unix milliseconds, before which parts have expired. A peer's hold can lower it.
 	cutoff int64
-	// isExpiryHeld reports that parts beyond their retention wait for the archive.
+	holds  expiryHolds
+	// isExpiryHeld reports that holds.own keeps parts beyond their retention.
 	isExpiryHeld bool
 	pendingEffects
 }
@@ -137,6 +138,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
+		holds:   expiryHolds{peers: map[string]peerHold{}},
 		demands: map[string]media.TrackSet{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
@@ -205,6 +207,7 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
 		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.expire(ctx) }) },
+		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.fetchPeerHolds(ctx) }) },
 		func(ctx context.Context) {
 			periodic.Run(ctx, max(expiryInterval, s.env.Config.Retention/segmentsPerRetention), s.renewPromises)
 		},
@@ -265,13 +268,13 @@ func (s *Service) expire(ctx context.Context) {
 		return
 	}
 	clusterTime, retention := s.env.Transport.Now(), s.env.Config.Retention
-	cutoff, isHeld := s.limitCutoff(s.store.AdvanceCutoff(clusterTime))
-	if isHeld {
+	retentionCutoff, ownHold := s.store.AdvanceCutoff(clusterTime), s.readOwnHold()
+	s.lock()
+	cutoff := s.applyHolds(retentionCutoff, ownHold)
+	if cutoff < retentionCutoff {
 		// No part expires by its age either.
 		retention = math.MaxInt64 / 2
 	}
-	s.lock()
-	s.cutoff, s.isExpiryHeld = cutoff, isHeld
 	s.machine.Expire(cutoff)
 	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
 	firstNeededChunk := s.streaming.FindFirstNeeded()

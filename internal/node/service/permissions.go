@@ -36,6 +36,7 @@ var Permissions = transport.Permissions{
 		"replica.is_silent":          regionalRoles,
 		"replica.has_expired.v1":     regionalRoles,
 		"replica.get_cutoff.v1":      regionalRoles,
+		"replica.get_hold.v1":        regionalRoles,
 		"ingest.GetShowStatus":       allRoles,
 		"ingest.ListEventEntries":    edgeRoles,
 		"ingest.ListEventEntries.v2": edgeRoles,
