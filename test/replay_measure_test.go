@@ -98,7 +98,8 @@ func writeLongShow(t *testing.T, store archive.Store, length time.Duration, offs
 	require.NoError(t, err)
 	shows, slots, archivedCount := catalog.New(0), map[media.PartKey]replay.Slot{}, 0
 	put := func(name string, content []byte) {
-		require.NoError(t, store.Put(t.Context(), "long/"+shows.GetLatest().ID+"/"+name, replay.GetContentType(name), content))
+		_, err := store.Put(t.Context(), "long/"+shows.GetLatest().ID+"/"+name, replay.GetContentType(name), content, "")
+		require.NoError(t, err)
 	}
 	for index := range uint64(length / savedshow.PartDuration) {
 		record, parts := generator.Next()

@@ -45,7 +45,11 @@ func (c *channel) recoverAfterRestore(ctx context.Context) error {
 }
 
 // putArchivedList writes the list, in which the show called completedID is now complete.
-func (c *channel) putArchivedList(ctx context.Context, completedID string) (err error) {
+func (c *channel) putArchivedList(ctx context.Context, completedID string) error {
+	versions, err := c.fetchVersions(ctx, "", c.formatListName())
+	if err != nil {
+		return err
+	}
 	if err := c.mergeArchivedList(ctx); err != nil {
 		return err
 	}
@@ -64,5 +68,5 @@ func (c *channel) putArchivedList(ctx context.Context, completedID string) (err 
 	if err != nil {
 		return err
 	}
-	return c.putFile(ctx, "", c.formatListName(), content)
+	return c.putFile(ctx, versions, "", c.formatListName(), content)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/webhook"
+	"github.com/sobel-market/livedge/internal/storage/archive"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/storage/replay"
@@ -40,7 +41,13 @@ type uploader struct {
 	retryAt, recheckedAt, publishedAt, notifyAt time.Time
 	// hasUnpublished is true if the archive's playlists may lack a segment that it has.
 	hasUnpublished bool
+	// published has the files of the last publication, unless that was a complete one.
+	published fileVersions
 }
+
+// fileVersions has the version that a write expects of each file, by its name in the archive. Any other file must be absent.
+// A version is always read before the content that replaces it is planned, so a delayed write never replaces a newer file.
+type fileVersions map[string]archive.Version
 
 type segmentJob struct {
 	showID string
@@ -60,7 +67,7 @@ func (c *channel) upload(ctx context.Context) {
 			return err
 		}
 		for _, job := range c.listSegmentJobs() {
-			jobErr := c.uploadSegment(ctx, job)
+			jobErr := c.archiveSegment(ctx, job)
 			// A segment whose parts cannot be read does not keep the later ones waiting.
 			if err = errors.Join(err, jobErr); errors.Is(jobErr, errStore) {
 				return err
@@ -102,17 +109,44 @@ func (c *channel) listSegmentJobs() (jobs []segmentJob) {
 // errStore marks a failure of the archive itself.
 var errStore = errors.New("write to the archive")
 
-func (c *channel) putFile(ctx context.Context, showID, name string, content []byte) error {
+func (c *channel) putFile(ctx context.Context, versions fileVersions, showID, name string, content []byte) error {
 	if !c.isCataloger() {
 		return errors.Join(errStore, errors.New("another replica has taken over"))
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if err := c.service.archive.Put(ctx, formatArchiveName(c.key.ID, showID, name), replay.GetContentType(name), content); err != nil {
+	name = formatArchiveName(c.key.ID, showID, name)
+	version, err := c.service.archive.Put(ctx, name, replay.GetContentType(name), content, versions[name])
+	if err != nil {
 		return errors.Join(errStore, err)
 	}
+	versions[name] = version
 	c.service.metrics.archivedBytes.Add(float64(len(content)))
 	return nil
+}
+
+func (c *channel) fetchVersions(ctx context.Context, showID string, names ...string) (_ fileVersions, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	versions := fileVersions{}
+	for _, name := range names {
+		name = formatArchiveName(c.key.ID, showID, name)
+		if versions[name], err = c.service.archive.GetVersion(ctx, name); err != nil {
+			return nil, errors.Join(errStore, err)
+		}
+	}
+	return versions, nil
+}
+
+// prepareReplacement returns the versions of a show's files, and then gives the catalog every entry that their writers can have had.
+func (c *channel) prepareReplacement(ctx context.Context, showID string, names []string) (fileVersions, error) {
+	versions, err := c.fetchVersions(ctx, showID, names...)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return versions, c.advance(ctx, true)
 }
 
 // isCataloger reports whether this node is the channel's cataloger and hears another replica, which then leaves the archive to it.
@@ -127,25 +161,64 @@ type archiveFile struct {
 	content []byte
 }
 
-func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
-	plan := job.plan
-	input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, plan)
-	if err != nil || plan.IsArchived() && input.CountMissingSlots() >= plan.MissingCount {
+// archiveSegment creates the files of a segment, or else replaces them.
+func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
+	if job.plan.ArchivedRevision == 0 {
+		// A store that refuses a write may close the connection before its status has arrived.
+		if err := c.uploadSegment(ctx, job, fileVersions{}); !errors.Is(err, errStore) {
+			return err
+		}
+	} else if job.plan.IsArchived() {
+		if input, err := c.loadChanges(ctx, job.plan); input == nil {
+			return err
+		}
+	}
+	names := []string{replay.FormatSourceName(job.plan.Number), replay.FormatEventsName(job.plan.Number)}
+	for _, rendition := range job.plan.ListRenditions() {
+		names = append(names, replay.FormatSegmentName(rendition, job.plan.Number))
+	}
+	versions, err := c.prepareReplacement(ctx, job.showID, names)
+	var isOpen bool
+	c.update(func() {
+		show := c.catalog.FindShow(job.showID)
+		if isOpen = show != nil && show.Timeline != nil && show.Timeline.FindSegment(job.plan.Number) != nil; isOpen {
+			job.plan = show.PlanSegment(job.plan.Number)
+		}
+	})
+	if err != nil || !isOpen {
 		return err
 	}
-	gaps, err := c.putSegments(ctx, job, input)
+	return c.uploadSegment(ctx, job, versions)
+}
+
+// loadChanges returns the content of the segment, or nil if the archive has all of it.
+func (c *channel) loadChanges(ctx context.Context, plan *catalog.SegmentPlan) (*replay.Input, error) {
+	input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, plan)
+	if err != nil || plan.IsArchived() && input.CountMissingSlots() >= plan.MissingCount {
+		return nil, err
+	}
+	return input, nil
+}
+
+func (c *channel) uploadSegment(ctx context.Context, job segmentJob, versions fileVersions) error {
+	plan := job.plan
+	input, err := c.loadChanges(ctx, plan)
+	if input == nil {
+		return err
+	}
+	gaps, err := c.putSegments(ctx, job, versions, input)
 	if err != nil {
 		return err
 	}
 	// The source file refers to the segments, so it follows them.
 	files := []archiveFile{{replay.FormatSourceName(plan.Number), input.BuildSourceFile()}}
-	if plan.EventCount > 0 {
+	if plan.EventCount+len(plan.ReplacedEvents) > 0 {
 		events, err := json.Marshal(input.ListEvents())
 		if files = append(files, archiveFile{replay.FormatEventsName(plan.Number), events}); err != nil {
 			return err
 		}
 	}
-	if err := c.putFiles(ctx, job.showID, files); err != nil {
+	if err := c.putFiles(ctx, versions, job.showID, files); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(gaps, func(gap recording.Gap) bool { return gap.Cause == replay.CauseExpired }) {
@@ -162,7 +235,7 @@ func (c *channel) uploadSegment(ctx context.Context, job segmentJob) error {
 }
 
 // putSegments builds and writes the transport stream of each rendition in one buffer, and returns their gaps.
-func (c *channel) putSegments(ctx context.Context, job segmentJob, input *replay.Input) (gaps []recording.Gap, _ error) {
+func (c *channel) putSegments(ctx context.Context, job segmentJob, versions fileVersions, input *replay.Input) (gaps []recording.Gap, _ error) {
 	var buffer []byte
 	select {
 	case buffer = <-c.service.spareBuffers:
@@ -175,7 +248,7 @@ func (c *channel) putSegments(ctx context.Context, job segmentJob, input *replay
 			return err
 		})
 		if err == nil {
-			err = c.putFile(ctx, job.showID, replay.FormatSegmentName(rendition, job.plan.Number), buffer)
+			err = c.putFile(ctx, versions, job.showID, replay.FormatSegmentName(rendition, job.plan.Number), buffer)
 		}
 		if err != nil {
 			return nil, err // A failed request may still read the buffer.
@@ -190,9 +263,9 @@ func (c *channel) putSegments(ctx context.Context, job segmentJob, input *replay
 	return gaps, nil
 }
 
-func (c *channel) putFiles(ctx context.Context, showID string, files []archiveFile) error {
+func (c *channel) putFiles(ctx context.Context, versions fileVersions, showID string, files []archiveFile) error {
 	for _, file := range files {
-		if err := c.putFile(ctx, showID, file.name, file.content); err != nil {
+		if err := c.putFile(ctx, versions, showID, file.name, file.content); err != nil {
 			return err
 		}
 	}
@@ -211,25 +284,59 @@ type publication struct {
 func (c *channel) publishShows(ctx context.Context) error {
 	publications, err := c.listPublications()
 	for _, due := range publications {
-		if err := c.putFiles(ctx, due.showID, due.files); err != nil {
+		err := c.publishShow(ctx, due)
+		if errors.Is(err, errStore) {
+			err = c.replacePublication(ctx, due)
+		}
+		if err != nil {
 			return err
 		}
-		if due.isComplete {
-			if err := c.putArchivedList(ctx, due.showID); err != nil {
-				return err
-			}
-		}
-		c.uploader.publishedAt, c.uploader.hasUnpublished = time.Now(), false
-		c.update(func() {
-			if show := c.catalog.FindShow(due.showID); show != nil {
-				// Any other publication has replaced the complete one.
-				if show.GapCount, show.ArchivedRevision = due.gapCount, 0; due.isComplete {
-					show.ArchivedRevision, c.hasChanged, c.isUrgent = due.revision, true, true
-				}
-			}
-		})
 	}
 	return err
+}
+
+// replacePublication publishes the show of failed over the files of another writer.
+func (c *channel) replacePublication(ctx context.Context, failed publication) (err error) {
+	var names []string
+	for _, file := range failed.files {
+		names = append(names, file.name)
+	}
+	if c.uploader.published, err = c.prepareReplacement(ctx, failed.showID, names); err != nil {
+		c.uploader.published = nil
+		return err
+	}
+	// An earlier show of this round may have reset both.
+	c.uploader.publishedAt, c.uploader.hasUnpublished = time.Time{}, true
+	publications, err := c.listPublications()
+	if position := slices.IndexFunc(publications, func(due publication) bool { return due.showID == failed.showID }); position >= 0 {
+		return c.publishShow(ctx, publications[position])
+	}
+	return err
+}
+
+func (c *channel) publishShow(ctx context.Context, due publication) error {
+	if c.uploader.published == nil {
+		c.uploader.published = fileVersions{}
+	}
+	if err := c.putFiles(ctx, c.uploader.published, due.showID, due.files); err != nil {
+		return err
+	}
+	if due.isComplete {
+		if err := c.putArchivedList(ctx, due.showID); err != nil {
+			return err
+		}
+		c.uploader.published = nil
+	}
+	c.uploader.publishedAt, c.uploader.hasUnpublished = time.Now(), false
+	c.update(func() {
+		if show := c.catalog.FindShow(due.showID); show != nil {
+			// Any other publication has replaced the complete one.
+			if show.GapCount, show.ArchivedRevision = due.gapCount, 0; due.isComplete {
+				show.ArchivedRevision, c.hasChanged, c.isUrgent = due.revision, true, true
+			}
+		}
+	})
+	return nil
 }
 
 func (c *channel) listPublications() (publications []publication, _ error) {

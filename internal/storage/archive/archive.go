@@ -3,18 +3,24 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
-
-	"github.com/sobel-market/livedge/internal/node/statefile"
 )
+
+// Version identifies the content of a file. That of an absent file is empty.
+type Version string
+
+// ErrConflict reports a Put whose file another writer has changed.
+var ErrConflict = errors.New("another writer has changed the file")
 
 // Store is safe for concurrent use. A name is a relative path with slashes.
 type Store interface {
-	// Put replaces the file atomically, and returns once it is durable.
-	Put(ctx context.Context, name, contentType string, content []byte) error
+	// Put writes the file atomically if it still has the expected version, and returns the new one once that is durable.
+	Put(ctx context.Context, name, contentType string, content []byte, expected Version) (Version, error)
+	// GetVersion returns the current version, also of an absent file.
+	GetVersion(ctx context.Context, name string) (Version, error)
 	// Get returns an error that is fs.ErrNotExist if there is no such file.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// FormatURL returns the file:// or s3:// URL of a file.
@@ -54,23 +60,4 @@ func parseURL(location string) (*url.URL, error) {
 		return nil, fmt.Errorf("archive %q must be file:// and an absolute path, such as file:///var/archive", location)
 	}
 	return parsed, nil
-}
-
-// directory is a Store in a file system.
-type directory string
-
-func (d directory) Put(_ context.Context, name, _ string, content []byte) error {
-	path := filepath.Join(string(d), name)
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	return statefile.WriteBytesWithMode(path, content, 0o644)
-}
-
-func (d directory) Get(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(string(d), name))
-}
-
-func (d directory) FormatURL(name string) string {
-	return (&url.URL{Scheme: "file", Path: filepath.Join(string(d), name)}).String()
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -21,6 +23,8 @@ import (
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
+	// lacksConditionalWrites is true once the store has answered one with 501.
+	lacksConditionalWrites atomic.Bool
 }
 
 func validateBucketURL(location *url.URL) error {
@@ -64,13 +68,36 @@ func openBucket(location *url.URL) (Store, error) {
 	return &bucket{client: client, name: location.Host, prefix: strings.Trim(location.Path, "/")}, nil
 }
 
-func (b *bucket) Put(ctx context.Context, name, contentType string, content []byte) error {
+func (b *bucket) Put(ctx context.Context, name, contentType string, content []byte, expected Version) (Version, error) {
 	// Hashing the body for its signature would cost more than the rest of the upload. TLS protects it.
 	options := minio.PutObjectOptions{ContentType: contentType, DisableContentSha256: true, DisableMultipart: true}
-	if _, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(content), int64(len(content)), options); err != nil {
-		return fmt.Errorf("put %s: %w", b.FormatURL(name), err)
+	isConditional := !b.lacksConditionalWrites.Load()
+	if isConditional && expected == "" {
+		options.SetMatchETagExcept("*")
+	} else if isConditional {
+		options.SetMatchETag(string(expected))
 	}
-	return nil
+	information, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(content), int64(len(content)), options)
+	switch response := minio.ToErrorResponse(err); {
+	case err == nil:
+		return Version(information.ETag), nil
+	case isConditional && response.StatusCode == http.StatusNotImplemented:
+		b.lacksConditionalWrites.Store(true)
+		return b.Put(ctx, name, contentType, content, expected)
+	case response.StatusCode == http.StatusPreconditionFailed, response.Code == "ConditionalRequestConflict", response.Code == minio.NoSuchKey:
+		err = ErrConflict
+	}
+	return "", fmt.Errorf("put %s: %w", b.FormatURL(name), err)
+}
+
+func (b *bucket) GetVersion(ctx context.Context, name string) (Version, error) {
+	information, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return "", nil
+	} else if err != nil {
+		return "", fmt.Errorf("get the version of %s: %w", b.FormatURL(name), err)
+	}
+	return Version(information.ETag), nil
 }
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {

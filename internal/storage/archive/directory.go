@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// stagingDirectoryName has the files that are being written.
+const stagingDirectoryName = ".staging"
+
+// directory is a Store in a file system. It takes no lock, which a paused process would keep. A writer
+// stages its file, removes the other staged files of that name, checks the version and renames its file.
+// Of two writers that overlap, one therefore loses its staged file or sees the other's version.
+type directory string
+
+func formatHash(content []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(content)) }
+
+func (d directory) Put(ctx context.Context, name, _ string, content []byte, expected Version) (Version, error) {
+	stagedPath, err := d.stageFile(name, content)
+	if err == nil {
+		err = d.reserveName(ctx, name, stagedPath, expected)
+	}
+	if err == nil {
+		err = d.commitFile(name, stagedPath)
+	}
+	if err != nil {
+		_ = os.Remove(stagedPath) // The next write of name removes a file that stays.
+		return "", fmt.Errorf("put %s: %w", d.FormatURL(name), err)
+	}
+	return Version(formatHash(content)), nil
+}
+
+// stageFile flushes content to a new file, and returns its path.
+func (d directory) stageFile(name string, content []byte) (string, error) {
+	staging := filepath.Join(string(d), stagingDirectoryName)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(string(d), name)), 0o755), os.MkdirAll(staging, 0o755)); err != nil {
+		return "", err
+	}
+	file, err := os.CreateTemp(staging, formatHash([]byte(name))+".*")
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(content)
+	return file.Name(), errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close())
+}
+
+// reserveName makes every earlier writer of name fail, and then checks the version.
+func (d directory) reserveName(ctx context.Context, name, stagedPath string, expected Version) error {
+	staging, ownName := filepath.Split(stagedPath)
+	entries, err := os.ReadDir(staging)
+	if err != nil {
+		return err
+	}
+	prefix := formatHash([]byte(name))
+	for _, entry := range entries {
+		if entry.Name() != ownName && strings.HasPrefix(entry.Name(), prefix) {
+			if err := os.RemoveAll(filepath.Join(staging, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	current, err := d.GetVersion(ctx, name)
+	if err == nil && current != expected {
+		return ErrConflict
+	}
+	return err
+}
+
+func (d directory) commitFile(name, stagedPath string) error {
+	path := filepath.Join(string(d), name)
+	if err := os.Rename(stagedPath, path); errors.Is(err, fs.ErrNotExist) {
+		return ErrConflict
+	} else if err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (d directory) Get(_ context.Context, name string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(string(d), name))
+}
+
+func (d directory) GetVersion(ctx context.Context, name string) (Version, error) {
+	content, err := d.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return Version(formatHash(content)), nil
+}
+
+func (d directory) FormatURL(name string) string {
+	return (&url.URL{Scheme: "file", Path: filepath.Join(string(d), name)}).String()
+}
