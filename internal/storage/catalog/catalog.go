@@ -34,6 +34,8 @@ type Catalog struct {
 	ClusterID uint64 `json:"cluster_id,omitempty"`
 	// Shows is in the order of the log.
 	Shows []*Show `json:"shows,omitempty"`
+	// RecentEvents has the entries with events of the last recording.EventIDLifetime, in the order of the log.
+	RecentEvents []EntryEvents `json:"recent_events,omitempty"`
 }
 
 // Position orders the copies of a catalog.
@@ -147,6 +149,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 		c.addRun(&runs[index])
 	}
 	timeline.addEntry(entry, continues)
+	c.addEvents(entry)
 	if show.Next, show.LastIndexTime = c.NextIndex, entry.CaptureTime.Add(entry.Duration).UTC(); continues {
 		timeline.Session, timeline.Generation = record.FindSession(), media.GenerationOf(entry.Index)
 		timeline.LastEntryTime, timeline.HasEndEntry, show.HasEnded = entry.CaptureTime.UTC(), entry.EndOfShow, entry.EndOfShow
@@ -275,6 +278,7 @@ func (c *Catalog) CloseArchived(now time.Time) (hasChanged bool) {
 			show.Timeline, hasChanged = nil, true
 		}
 	}
+	c.forgetEventsOfClosedShows()
 	return hasChanged
 }
 
@@ -290,6 +294,7 @@ func (c *Catalog) Expire(cutoff time.Time) (hasChanged bool) {
 			show.Timeline, hasChanged = nil, true
 		}
 	}
+	c.forgetEventsOfClosedShows()
 	if len(c.Shows) > maxUnarchivedShows && c.Shows[0].Timeline == nil && !c.Shows[0].IsArchived() {
 		c.Shows, hasChanged = c.Shows[1:], true
 	}

@@ -126,7 +126,9 @@ type Segment struct {
 	// Tracks has those that the host declared or sent.
 	Tracks       media.TrackSet `json:"tracks"`
 	AudioVersion uint32         `json:"audio_version,omitempty"`
-	EventCount   int            `json:"event_count,omitempty"`
+	// EventCount omits ReplacedEvents, which a later generation has saved again.
+	EventCount     int        `json:"event_count,omitempty"`
+	ReplacedEvents []EventKey `json:"replaced_events,omitempty"`
 	// Revision rises with each entry that changes the segment. The archive has ArchivedRevision.
 	Revision         uint64 `json:"revision"`
 	ArchivedRevision uint64 `json:"archived_revision,omitempty"`
@@ -438,7 +440,7 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber), Origin: timeline.Segments[0].Start,
 		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
 	}
-	plan.Sources = slices.Clone(plan.Sources)
+	plan.Sources, plan.ReplacedEvents = slices.Clone(plan.Sources), slices.Clone(plan.ReplacedEvents)
 	return plan
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// eventIDLifetime is how long an ID names one event.
-	eventIDLifetime = 5 * time.Minute
+	// EventIDLifetime is how long an ID names one event.
+	EventIDLifetime = 5 * time.Minute
 	// minClockStep is the smallest backward step of cluster time that tells two moments with one capture time apart.
 	minClockStep = 2 * time.Second
 )
@@ -33,7 +33,7 @@ type timedEvent struct {
 // it could not read the first copy. A repeated request returns the later one.
 type eventSummary struct {
 	count int
-	// recent has the events of one to two eventIDLifetime by their ID. prunedAt is when the older ones were last removed.
+	// recent has the events of one to two EventIDLifetime by their ID. prunedAt is when the older ones were last removed.
 	recent     map[string]eventCopy
 	prunedAt   time.Time
 	isReplaced map[eventKey]bool
@@ -56,11 +56,11 @@ func (s *indexSummary) addEvents(entry *media.IndexEntry) {
 			events.recent, events.isReplaced = map[string]eventCopy{}, map[eventKey]bool{}
 		}
 		eventTime := GetEventTime(entry, event)
-		if eventTime.Sub(events.prunedAt).Abs() > eventIDLifetime {
-			maps.DeleteFunc(events.recent, func(_ string, earlier eventCopy) bool { return eventTime.Sub(earlier.time) > eventIDLifetime })
+		if eventTime.Sub(events.prunedAt).Abs() > EventIDLifetime {
+			maps.DeleteFunc(events.recent, func(_ string, earlier eventCopy) bool { return eventTime.Sub(earlier.time) > EventIDLifetime })
 			events.prunedAt = eventTime
 		}
-		if earlier, found := events.recent[event.ID]; found && media.GenerationOf(earlier.index) < media.GenerationOf(entry.Index) && eventTime.Sub(earlier.time) <= eventIDLifetime {
+		if earlier, found := events.recent[event.ID]; found && media.GenerationOf(earlier.index) < media.GenerationOf(entry.Index) && eventTime.Sub(earlier.time) <= EventIDLifetime {
 			events.isReplaced[eventKey{earlier.index, event.ID}] = true
 		}
 		if events.recent[event.ID] = (eventCopy{entry.Index, eventTime}); s.isBeforeEnd(eventTime) {

@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/storage/recording/legacy"
 )
 
 // Slot is the result of replica.Reader.ReadPart.
@@ -32,8 +33,9 @@ type Input struct {
 	// runs has the frames that overlap the segment.
 	runs []recording.Run
 	// ownRecords has the readable ones of plan.Entries.
-	ownRecords  []*media.IndexRecord
-	derivedKeys []media.PartKey
+	ownRecords []*media.IndexRecord
+	// sourceOnlyKeys has the slots that only the source file takes: derived renditions, and the late parts of an earlier release.
+	sourceOnlyKeys []media.PartKey
 	// writtenFrames has the address, in slots, of each picture that BuildSegment has written.
 	writtenFrames map[*byte]bool
 	// hasLostEntries is true if an entry that names frames of the segment cannot be read.
@@ -69,6 +71,11 @@ func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.Seg
 	if err := input.readSlots(ctx, read, entryKeys); err != nil {
 		return nil, err
 	}
+	addSourceOnlyKey := func(run *recording.Run, key media.PartKey) {
+		if isNeeded(run, false) {
+			partKeys, input.sourceOnlyKeys = input.addKey(partKeys, key), append(input.sourceOnlyKeys, key)
+		}
+	}
 	for _, key := range entryKeys {
 		record, err := media.DecodeIndexRecord(input.slots[key].Payload)
 		if err != nil {
@@ -77,13 +84,13 @@ func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.Seg
 		} else if containsIndex(plan.Entries, key.Index) {
 			input.ownRecords = append(input.ownRecords, record)
 		}
+		for _, track := range legacy.ListUnnamedTracks(record) {
+			addSourceOnlyKey(&recording.Run{Record: record}, media.PartKey{Channel: channel, Track: track, Index: key.Index})
+		}
 		runs, _ := recording.ListRuns(record) // The catalog has also taken such a record for one without frames.
 		for _, run := range runs {
 			if catalog.IsDerived(&run) {
-				// Only the source file has it.
-				if isNeeded(&run, false) {
-					partKeys, input.derivedKeys = input.addKey(partKeys, run.GetSlot(channel)), append(input.derivedKeys, run.GetSlot(channel))
-				}
+				addSourceOnlyKey(&run, run.GetSlot(channel))
 				continue
 			}
 			period := plan.Periods.Find(&run)
@@ -131,7 +138,7 @@ func (i *Input) ReadPart(_ context.Context, key media.PartKey) ([]byte, error) {
 // CountMissingSlots returns the number of loaded slots of the host's tracks that are empty.
 func (i *Input) CountMissingSlots() (count int) {
 	for key, slot := range i.slots {
-		if slot.Payload == nil && !slices.Contains(i.derivedKeys, key) {
+		if slot.Payload == nil && !slices.Contains(i.sourceOnlyKeys, key) {
 			count++
 		}
 	}

@@ -50,13 +50,15 @@ func newMemoryLog(t *testing.T) *memoryLog {
 	return log
 }
 
+func (l *memoryLog) readSlots(_ context.Context, keys []media.PartKey) (slots []Slot) {
+	for _, key := range keys {
+		slots = append(slots, l.slots[key])
+	}
+	return slots
+}
+
 func (l *memoryLog) load(t *testing.T, number int) (*Input, error) {
-	return LoadAll(t.Context(), func(_ context.Context, keys []media.PartKey) (slots []Slot) {
-		for _, key := range keys {
-			slots = append(slots, l.slots[key])
-		}
-		return slots
-	}, "ch0", l.shows.GetLatest().PlanSegment(number))
+	return LoadAll(t.Context(), l.readSlots, "ch0", l.shows.GetLatest().PlanSegment(number))
 }
 
 func TestPlaylistListsSegmentsAtKeyframes(t *testing.T) {
@@ -175,5 +177,40 @@ func TestParseNameAcceptsOnlyFilesForViewers(t *testing.T) {
 	for _, name := range []string{"", TimelineName, FormatSourceName(100), "v0/../source/100.bin", "v5.m3u8", "v0/0100.ts", "v0/100.ts\n", "events/-1.json"} {
 		_, isValid := ParseName(name)
 		require.False(t, isValid, name)
+	}
+}
+
+func TestEventThatALaterGenerationSavedAgainIsListedOnce(t *testing.T) {
+	for delay, expectedSequences := range map[time.Duration][]uint64{12 * time.Second: {2}, 2 * time.Minute: {2}, 306 * time.Second: {0, 2}} {
+		log := newMemoryLog(t)
+		first := log.shows.GetLatest()
+		first.MarkArchived(first.PlanSegment(101), 0, nil)
+		// Another replica continues from a copy.
+		encoded, err := json.Marshal(log.shows)
+		require.NoError(t, err)
+		log.shows = &catalog.Catalog{}
+		require.NoError(t, json.Unmarshal(encoded, log.shows))
+
+		generator, err := savedshow.New(synthetic.Options{Channel: "ch0", AudioBitrate: 12_000, StartTime: showStart.Add(delay)})
+		require.NoError(t, err)
+		record, _ := generator.Next()
+		record.Entry.Index, record.Entry.Events = media.FirstIndex(1), []media.Event{{ID: "b1", Type: "bid", Sequence: 2}}
+		log.slots[media.PartKey{Channel: "ch0", Index: record.Entry.Index}] = Slot{Payload: record.Encode()}
+		require.NoError(t, log.shows.AddRecord(record, catalog.Rules{}))
+
+		var sequences []uint64
+		for _, show := range log.shows.Shows {
+			for index := range show.Timeline.Segments {
+				plan := show.PlanSegment(show.Timeline.FirstNumber + index)
+				input, err := LoadAll(t.Context(), log.readSlots, "ch0", plan)
+				require.NoError(t, err)
+				require.Len(t, input.ListEvents(), plan.EventCount)
+				for _, event := range input.ListEvents() {
+					sequences = append(sequences, event.Sequence)
+				}
+			}
+		}
+		require.Equal(t, expectedSequences, sequences, "after %s", delay)
+		require.Equal(t, len(sequences) == 2, log.shows.Shows[0].PlanSegment(101).IsArchived(), "after %s", delay)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/protocol/mpegts"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/storage/recording/mp4file"
 )
@@ -117,6 +118,9 @@ func (i *Input) ListEvents() []recording.Event {
 	events := []recording.Event{}
 	for _, record := range i.ownRecords {
 		for _, event := range record.Entry.Events {
+			if slices.Contains(i.plan.ReplacedEvents, catalog.EventKey{Index: record.Entry.Index, ID: event.ID}) {
+				continue
+			}
 			eventTime := recording.GetEventTime(&record.Entry, event)
 			events = append(events, mp4file.NewEvent(event, eventTime, max(i.plan.Start-i.plan.Origin+eventTime.Sub(i.plan.Time), 0)))
 		}

@@ -35,6 +35,17 @@ func DescribePart(record *media.IndexRecord, track media.Track) media.BacklogRan
 	}
 }
 
+// ListUnnamedTracks returns the tracks whose slots can have frames that record does not name. Only an old entry has any.
+func ListUnnamedTracks(record *media.IndexRecord) (tracks []media.Track) {
+	for track := media.TrackAudio; IsLegacy(record) && int(track) < media.TrackCount; track++ {
+		_, isDeclared := record.Entry.FindTrack(track)
+		if track != media.TrackSlate && (isDeclared || record.Entry.Hold) && findPartFrames(record, track).count == 0 {
+			tracks = append(tracks, track)
+		}
+	}
+	return tracks
+}
+
 // RestoreFrames returns the host's frames in the part of run, which is that of track in record.
 func RestoreFrames(record *media.IndexRecord, track media.Track, run *source.Run) ([]media.SourceFrame, error) {
 	stored, err := media.DecodeFrames(nil, run.Part.Payload)

@@ -59,3 +59,33 @@ func TestReplayHasEveryKeyframeThatAnOldEntryNames(t *testing.T) {
 	}
 	require.Greater(t, keyframeCount, 100)
 }
+
+func TestArchiveHasEveryPartOfAnOldEntry(t *testing.T) {
+	latePartCount := 0
+	for _, log := range readLogs(t, "") {
+		shows := catalog.New(0)
+		for record, err := range log.ScanIndex(t.Context(), log.Channel, time.Time{}, time.Time{}) {
+			require.NoError(t, err)
+			require.NoError(t, shows.AddRecord(record, catalog.Rules{ReconnectWindow: 30 * time.Second}))
+		}
+		for _, show := range shows.Shows {
+			for index := range show.Timeline.Segments {
+				input, err := replay.LoadAll(t.Context(), log.readSlots, log.Channel, show.PlanSegment(show.Timeline.FirstNumber+index))
+				require.NoError(t, err)
+				file, err := replay.DecodeSourceFile(input.BuildSourceFile())
+				require.NoError(t, err)
+				for _, entryIndex := range file.Indexes {
+					for track := media.TrackAudio; int(track) < media.TrackCount; track++ {
+						expected, _ := log.ReadPart(t.Context(), media.PartKey{Channel: log.Channel, Track: track, Index: entryIndex})
+						archived, _ := file.ReadPart(track, entryIndex, nil)
+						require.Equal(t, expected, archived, "%s: part %s/%d", log.Name, track, entryIndex)
+						if track == media.TrackAudio && expected != nil {
+							latePartCount++
+						}
+					}
+				}
+			}
+		}
+	}
+	require.Greater(t, latePartCount, 100)
+}
