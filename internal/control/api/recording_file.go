@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
@@ -44,7 +44,19 @@ func (w *spoolingWriter) Write(data []byte) (int, error) {
 	return w.response.Write(data)
 }
 
+// isFinalRange reports whether selection can get no more frames, and has not begun to expire.
+func (s *Server) isFinalRange(selection recording.Range) bool {
+	now := s.env.Transport.Now()
+	isWhole := s.env.Config.Archive != "" || now.Sub(selection.From) < s.env.Config.Retention-time.Minute
+	return isWhole && !selection.To.IsZero() && now.Sub(selection.To) > media.BacklogReach
+}
+
 func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
+	selection, err := readRecordingRange(r, channel)
+	if err != nil {
+		return err
+	}
+	isFinal := s.isFinalRange(selection)
 	setFields := func(isProvisional bool) {
 		markProvisional(w, isProvisional)
 		w.Header().Set("Content-Type", "video/mp4")
@@ -52,12 +64,11 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 	}
 	serveFile := func(file *recording.SpooledFile) {
 		setFields(file.IsProvisional)
-		w.Header().Set("ETag", file.FormatETag())
-		http.ServeContent(deadlineWriter{w}, r, "", time.Time{}, file.NewReader())
+		s.downloads.serveFile(deadlineWriter{w}, r, file, isFinal && !file.IsProvisional)
 	}
 	// A request from the first byte on exports the range as it is now. Any other continues the last such file, while that is kept.
-	key, byteRange := fmt.Sprint(channel.ID, " ", channel.GetFirstGeneration(), " ", r.URL.Query().Encode()), r.Header.Get("Range")
-	if byteRange != "" && (!strings.HasPrefix(byteRange, "bytes=0-") || r.Header.Get("If-Range") != "") {
+	key := fmt.Sprint(channel.ID, " ", channel.GetFirstGeneration(), " ", r.URL.Query().Encode())
+	if isContinuation(r) {
 		if file := s.spool.Find(key); file != nil {
 			defer file.Release()
 			return s.runLimited(w, channel, func(recording.Store) error { serveFile(file); return nil })
@@ -65,8 +76,12 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 	}
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
 	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export) error {
-		output := &spoolingWriter{startResponse: func() io.Writer { setFields(isProvisional()); return deadlineWriter{w} }}
-		if byteRange == "" && r.Method != http.MethodHead {
+		output := &spoolingWriter{startResponse: func() io.Writer {
+			setFields(isProvisional())
+			s.downloads.recordResponse(r, download{isFinal: isFinal && !isProvisional()})
+			return deadlineWriter{w}
+		}}
+		if r.Header.Get("Range") == "" && r.Method != http.MethodHead {
 			output.deadline = time.Now().Add(maxSpoolDuration)
 		}
 		output.file, _ = s.spool.Create() // Without a file, the response has no length.

@@ -31,6 +31,7 @@ type Server struct {
 	parts        *replica.Reader
 	recordings   *recording.Limiter
 	spool        *recording.Spool
+	downloads    downloads
 	apiTokens    *auth.APITokens
 	playbackKeys *auth.Secrets
 	listener     net.Listener
@@ -41,7 +42,7 @@ type Server struct {
 // New binds the node's APIURL.
 func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
 	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
-	s.recordings, s.spool = recording.NewLimiter(), recording.NewSpool(env.Config.DataDirectory)
+	s.recordings, s.spool, s.downloads = recording.NewLimiter(), recording.NewSpool(env.Config.DataDirectory), newDownloads()
 	var err error
 	if s.apiTokens, err = auth.LoadAPITokens(env.Config.APITokenFile); err != nil {
 		return nil, fmt.Errorf("api_token_file: %w", err)

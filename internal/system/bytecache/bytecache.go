@@ -62,7 +62,7 @@ func (c *Cache[Value]) Get(key string, load func() (Entry[Value], error)) (Value
 		}
 		entry, err := load()
 		if err == nil {
-			c.store(key, entry)
+			c.Put(key, entry)
 		}
 		return entry.Value, err
 	})
@@ -79,9 +79,13 @@ func (c *Cache[Value]) RemoveExpired() {
 	}
 }
 
-func (c *Cache[Value]) store(key string, entry Entry[Value]) {
+// Put replaces the value of key.
+func (c *Cache[Value]) Put(key string, entry Entry[Value]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if replaced := c.elements[key]; replaced != nil {
+		c.remove(replaced)
+	}
 	entry.Size += len(key) + entryOverhead
 	c.elements[key] = c.order.PushFront(&storedEntry[Value]{entry, key, time.Now()})
 	for c.usedBytes += entry.Size; c.usedBytes > c.maxBytes; {

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+func requestFile(t *testing.T, d downloads, content string, isFinal bool, fields ...string) *httptest.ResponseRecorder {
+	file, err := recording.NewSpool(t.TempDir()).Create()
+	require.NoError(t, err)
+	defer file.Release()
+	_, err = file.Write([]byte(content))
+	require.NoError(t, err)
+	request, response := httptest.NewRequest(http.MethodGet, "/recording.mp4", nil), httptest.NewRecorder()
+	for index := 0; index < len(fields); index += 2 {
+		request.Header.Set(fields[index], fields[index+1])
+	}
+	d.serveFile(response, request, file, isFinal)
+	return response
+}
+
+func TestResumedDownloadDoesNotJoinTwoVersions(t *testing.T) {
+	d := newDownloads()
+	requestFile(t, d, "first", false)
+	require.Equal(t, "rst", requestFile(t, d, "first", false, "Range", "bytes=2-").Body.String())
+	other := requestFile(t, d, "second", true, "User-Agent", "other")
+	for range 2 {
+		response := requestFile(t, d, "second", true, "Range", "bytes=2-")
+		require.Equal(t, http.StatusOK, response.Code)
+		require.Equal(t, "second", response.Body.String())
+	}
+	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-", "If-Range", other.Header().Get("ETag")).Body.String())
+	requestFile(t, d, "second", true)
+	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-").Body.String())
+}
+
+func TestDownloadOfAnUnknownVersionResumesOnlyIfTheRecordingIsFinal(t *testing.T) {
+	for isFinal, expected := range map[bool]int{false: http.StatusOK, true: http.StatusPartialContent} {
+		require.Equal(t, expected, requestFile(t, newDownloads(), "first", isFinal, "Range", "bytes=2-").Code, "after a start at another node")
+		d := newDownloads()
+		d.recordResponse(httptest.NewRequest(http.MethodGet, "/recording.mp4", nil), download{isFinal: isFinal})
+		require.Equal(t, expected, requestFile(t, d, "first", true, "Range", "bytes=2-").Code, "after a response without a length")
+	}
+}
