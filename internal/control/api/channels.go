@@ -333,15 +333,19 @@ func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 func (s *Server) findConfirmedChannel(r *http.Request) (*cluster.Channel, error) {
 	for id, arrivedAt := r.PathValue("id"), time.Now(); ; {
 		// Concurrent requests share one confirmation, so the load on the links does not grow with their rate.
-		startedAt, err, _ := s.confirmations.Do(id, func() (any, error) {
+		results := s.confirmations.DoChan(id, func() (any, error) {
 			startedAt := time.Now()
 			return startedAt, s.confirmRecord(context.WithoutCancel(r.Context()), id)
 		})
-		if err != nil {
-			return nil, err
-		}
-		if !startedAt.(time.Time).Before(arrivedAt) {
-			return s.findChannel(r)
+		select {
+		case result := <-results:
+			if result.Err != nil {
+				return nil, result.Err
+			} else if !result.Val.(time.Time).Before(arrivedAt) {
+				return s.findChannel(r)
+			}
+		case <-r.Context().Done():
+			return nil, httpjson.Errorf(http.StatusServiceUnavailable, "neither the registry nor a majority of the replicas has confirmed the record of channel %.80q in time", id)
 		}
 	}
 }

@@ -1,16 +1,42 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 )
+
+const (
+	// partTimeout covers the confirmation of the channel and the read, within the 10 s that a request for a part may take.
+	partTimeout = 9500 * time.Millisecond
+	// confirmationRetryInterval follows a confirmation that has failed.
+	confirmationRetryInterval = 200 * time.Millisecond
+)
+
+// waitForChannel repeats findChannel until the channel is confirmed or ctx ends. Stalled nodes may answer a later attempt.
+func waitForChannel(ctx context.Context, findChannel func() (*cluster.Channel, error)) (*cluster.Channel, error) {
+	for {
+		channel, err := findChannel()
+		if !errors.Is(err, registry.ErrUnavailable) {
+			return channel, err
+		}
+		select {
+		case <-time.After(confirmationRetryInterval):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
 
 // parseSavedTrack accepts the names of the tracks that are saved.
 func parseSavedTrack(parameter, name string) (media.Track, error) {
@@ -22,7 +48,7 @@ func parseSavedTrack(parameter, name string) (media.Track, error) {
 }
 
 func (s *Server) readPartKey(r *http.Request) (key media.PartKey, _ error) {
-	channel, err := s.findConfirmedChannel(r)
+	channel, err := waitForChannel(r.Context(), func() (*cluster.Channel, error) { return s.findConfirmedChannel(r) })
 	if err != nil {
 		return key, err
 	}
@@ -37,6 +63,9 @@ func (s *Server) readPartKey(r *http.Request) (key media.PartKey, _ error) {
 }
 
 func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), partTimeout)
+	defer cancel()
+	r = r.WithContext(ctx)
 	key, err := s.readPartKey(r)
 	if err != nil {
 		return err
@@ -48,7 +77,7 @@ func (s *Server) getPart(w http.ResponseWriter, r *http.Request) error {
 	if key.Track == media.TrackAudio {
 		readPart = s.parts.ReadAudio
 	}
-	ctx, isProvisional := replica.WatchProvisional(r.Context())
+	ctx, isProvisional := replica.WatchProvisional(ctx)
 	payload, err := readPart(ctx, key)
 	if err != nil {
 		return describeReadError(key, err)

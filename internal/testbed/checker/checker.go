@@ -4,6 +4,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sort"
@@ -191,7 +192,8 @@ func (c *Checker) checkReadBack(event *history.Event) {
 	switch elapsed := event.Time - event.Requested; {
 	case event.Status != http.StatusOK && c.health.multipleLoss.overlaps(event.Requested-recoveryTime, event.Time):
 	case event.Status != http.StatusOK:
-		c.report(RuleReadBack, event, "acknowledged part %s/%d answers status %d after %s: %s", event.Track, event.Index, event.Status, round(elapsed), event.Text)
+		outcome := map[int]string{0: "gets no response", http.StatusNotFound: "is wrongly reported absent", http.StatusServiceUnavailable: "is unavailable"}[event.Status]
+		c.report(RuleReadBack, event, "acknowledged part %s/%d %s (status %d) after %s: %s", event.Track, event.Index, cmp.Or(outcome, "fails"), event.Status, round(elapsed), event.Text)
 	case elapsed > maxReadBackTime:
 		c.report(RuleReadBack, event, "acknowledged part %s/%d took %s to read", event.Track, event.Index, round(elapsed))
 	case read.Defect != "" || read.First != sent.First || read.Count != sent.Count || read.Digest != sent.Digest:
