@@ -6,6 +6,6 @@
 
 **Fix.** While a node holds parts beyond their retention, it proposes no replacement of a replica that is merely draining. The node stays a replica, so it is not `drained` and cannot be removed. Lowering the spare's cutoff was rejected: other nodes and readers rely on its never falling.
 
-**Still open.** The replacement of a lost node, and a repair on an empty disk, do not restore the third copy of held parts. The hold is one for the whole node, so it delays the drain of all its channels.
+**Still open.** [A lost node's replacement](spare-expires-media-held-for-the-archive.md) was fixed later. The hold is one for the whole node, so it delays the drain of all its channels.
 
 **Test.** `TestDrainWaitsWhilePartsWaitForTheArchive`.

@@ -1,0 +1,34 @@
+# Outdated and repeated content in archives, replays and downloads
+
+## A delayed write replaced a newer file
+
+A write that a paused cataloger had sent could arrive after its successor's. Every write now names the version that it replaces, or requires an absent file. After a conflict, the writer reads the versions, confirms the log's end and only then plans the content again. New segments and a running show's playlists need no further request.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Names with an epoch | `index.m3u8` needs a fixed name, and the cataloger has no epoch |
+| A revision in each file's metadata | A directory has none. A catalog that is rebuilt after a restore can have lower revisions, and would be refused for ever |
+| `flock` in a directory | A paused process keeps it. The successor removes that process's staged file instead, so its rename fails |
+
+A store that answers 501 gets unconditional writes. Tests: `TestDelayedWriteDoesNotReplaceANewerFile`, `TestWriterThatPausesBeforeItsRenameDoesNotReplaceANewerFile`.
+
+## A replay repeated an event
+
+The catalog now has a hash of each event ID of the last 5 minutes. A copy in a later generation removes the earlier one from its segment, which is archived again, so the replay has the same `sequence` as `recording.json`. At the quota of 110 events a second, that adds a computed 450 kB to a checkpoint. Dropping the later copy while a segment is built would need no state, but the client was told the later `sequence`. Test: `TestEventThatALaterGenerationSavedAgainIsListedOnce`.
+
+## The archive lacked the late frames of 65ef63e
+
+No entry names them, so no source file had them, and a recording lost them at the end of `retention`. Source files now have every slot that an old entry leaves unnamed. Test: `TestArchiveHasEveryPartOfAnOldEntry`.
+
+The replay's segments still lack them. They have no numbers, so they need the heuristics of `recording/legacy` to be ordered and deduplicated, and a hold's entries are in another segment than their time. That concerns only shows that are within `retention` at the upgrade.
+
+## A resumed download joined two versions
+
+`ETag` and `If-Range` were right, but curl, wget and ffmpeg send no `If-Range`. A node now remembers the `ETag` that each client got from the first byte, and ignores the `Range` if the file differs. curl then fails with error 33.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Require `If-Range` | Seeking would fail in ffmpeg |
+| One version for each URL | The second download of a running show would end every client's seeking |
+
+Two clients with one address, token and user agent count as one. Nor can a node know whether a download that began at another node did so before the range was final. Test: `TestResumedDownloadDoesNotJoinTwoVersions`.
