@@ -12,6 +12,8 @@ const RENDER_LEAD = 75;
 const VIDEO_RENDER_LEAD = 30;
 /** The audio that must be buffered ahead to leave a stall. */
 const RESUME_BUFFER = 230;
+/** The picture on screen can be ahead of the playhead by one interval of a 60 Hz display, at the highest rate. */
+const DISPLAY_LEAD = 25;
 /** While audio is overdue and less than LOW_BUFFER is left, slower playback postpones the stall. */
 const LOW_BUFFER = 150 + RENDER_LEAD;
 const DRAINING_RATE = 0.5;
@@ -382,7 +384,7 @@ export class Playout {
       );
       const isLate = clock.measureAge(now, this.programTime ?? 0) > MAX_DELAY;
       // The seek is needed in either case: it resets the buffer threshold that Chromium doubles at each stall.
-      position = isHole || isLate ? Math.max(position, this.position) : this.position;
+      position = Math.max(this.position + DISPLAY_LEAD, isHole || isLate ? position : 0);
     } else {
       const first = Math.max(this.#audio[0]?.start ?? 0, video[0]?.start ?? 0) + TOLERANCE;
       if (!this.#isPositioned && video.length > 0 && first < newest.end) {

@@ -136,3 +136,13 @@ test("an open GOP loses its leading frames if a seek to it has preceded its arri
   queue.appendSpans(450, false);
   assert.equal(readSamples(appended.at(-1) as Bytes).samples.length, 1);
 });
+
+test("the seek after a stall does not return to a picture before the one on screen", async (context) => {
+  const { element, playout, deliverParts } = startPlayout(context);
+  await deliverParts(10, TRACK_AUDIO, TRACK_VIDEO_0);
+  const stallPosition = playout.position;
+  Object.assign(element, { readyState: 2 }).dispatchEvent(new Event("waiting"));
+  await deliverParts(1, TRACK_AUDIO, TRACK_VIDEO_0);
+  const skipped = playout.position - stallPosition;
+  assert.ok(playout.isPlaying && skipped > 1000 / 60 && skipped < 50, `skipped ${skipped} ms`);
+});
