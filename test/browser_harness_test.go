@@ -205,6 +205,16 @@ func (b *browser) waitForText(selector, expected string) {
 	})
 }
 
+// checkCaptureOrder requires that no picture in frames was captured before its predecessor.
+func checkCaptureOrder(t *testing.T, frames []shownFrame) {
+	t.Helper()
+	for index := 1; index < len(frames); index++ {
+		if frames[index].Captured < frames[index-1].Captured {
+			t.Errorf("picture %d was captured before its predecessor: %+v", index, frames[max(index-3, 0):min(index+3, len(frames))])
+		}
+	}
+}
+
 // listDelays returns the time from capture to display of each frame.
 func (r pageRecording) listDelays() (delays []float64) {
 	for _, frame := range r.Frames {

@@ -118,7 +118,7 @@ func TestPlayerResumesVideoBetweenKeyframes(t *testing.T) {
 		resumed, frames := tab.rejoin(gate.close, func() { gate.reopen(t) }, 20)
 		sinceKeyframe := math.Mod(frames[0].Captured-toMilliseconds(started), float64(keyframeInterval.Milliseconds()))
 		assert.Greater(t, sinceKeyframe, 2*frameDuration, "the first picture is not a keyframe")
-		assert.True(t, slices.IsSortedFunc(frames, func(a, b shownFrame) int { return int(a.Captured - b.Captured) }), "pictures are in capture order")
+		checkCaptureOrder(t, frames)
 		checkTarget(t, "return of video", frames[0].Shown-toMilliseconds(resumed), 2000)
 		checkTarget(t, "misalignment", measureMisalignment(reference, frames[:3]), frameDuration)
 		checkTarget(t, "audio gap", tab.readRecording(resumed).findLongestSilence(), 0)

@@ -90,11 +90,14 @@ func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testi
 			player.on("statechange", ({ state }) => { document.querySelector("p").textContent = state; });
 			player.load("show");
 		}) && true`, edgeURL))
-	tab.waitForText("p", "playing")
+	// The state is "playing" before the silence of the join has ended.
+	tab.waitForVideo(time.Now(), 30)
 	for range 2 {
+		droppedAt := time.Now()
 		dropConnections()
-		assert.Less(t, tab.observe(3*time.Second).findLongestSilence(), 2000.0)
-		assert.Equal(t, "playing", evaluate[string](tab, `document.querySelector("p").textContent`))
+		time.Sleep(3 * time.Second)
+		tab.waitForText("p", "playing")
+		assert.Less(t, tab.readRecording(droppedAt).findLongestSilence(), 2000.0)
 	}
 	tab.waitForVideo(time.Now(), 30)
 }

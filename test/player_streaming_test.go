@@ -91,7 +91,7 @@ func TestPlayerStreamsFramesNearlyAsEarlyAsTheGoViewer(t *testing.T) {
 				// Whole parts of audio and video would be 10 appends a second.
 				assert.Greater(t, evaluate[float64](tab, "appendCount")/time.Since(since).Seconds(), 15.0)
 				assert.Greater(t, len(delays), 15)
-				assert.True(t, slices.IsSortedFunc(recording.Frames, func(a, b shownFrame) int { return int(a.Captured - b.Captured) }), "pictures are in capture order")
+				checkCaptureOrder(t, recording.Frames)
 			})
 		}
 	}

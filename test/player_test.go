@@ -89,7 +89,7 @@ func TestPlayerOnHealthyLastMile(t *testing.T) {
 	checkTarget(t, "longest audio gap", recording.findLongestSilence(), 0)
 	assert.NotEmpty(t, recording.Frames)
 	assert.Less(t, findPercentile(recording.listDelays(), 50), 2000.0)
-	assert.True(t, slices.IsSortedFunc(recording.Frames, func(a, b shownFrame) int { return int(a.Captured - b.Captured) }), "pictures are in capture order")
+	checkCaptureOrder(t, recording.Frames)
 }
 
 func TestPlayerJoinsOnSlowLink(t *testing.T) {

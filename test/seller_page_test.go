@@ -132,6 +132,8 @@ func TestSellerSwitchesDevicesMutesAndHidesThePage(t *testing.T) {
 				host.waitForCondition(fmt.Sprintf(`$("#preview").srcObject.id !== %q && $(%q).selectedIndex === 1`, previous, selector))
 			}
 			time.Sleep(2 * time.Second)
+			evaluate[bool](host.browser, `globalThis.muteTimes = [];
+				document.querySelector("#mute").addEventListener("click", () => muteTimes.push(performance.now() / 1000)); true`)
 			host.click("#mute")
 			host.waitForText("#mute", "Muted")
 			time.Sleep(3 * time.Second)
@@ -155,7 +157,9 @@ func TestSellerSwitchesDevicesMutesAndHidesThePage(t *testing.T) {
 			checkTarget(t, "longest time between two pictures", 1000*findLongestInterval(pictureTimes), 500)
 			assert.Less(t, findLongestInterval(pictureTimes), 2.0)
 			beeps := listOnsets(t, recording, "silence_end", "-vn", "-af", "silencedetect=n=0.001:d=0.1,ametadata=print:file=-")
-			assert.InDelta(t, 4, findLongestInterval(beeps), 1.2, "only the muted time has no beep: %v", beeps)
+			mutedSeconds := evaluate[float64](host.browser, "muteTimes[1] - muteTimes[0]")
+			t.Logf("muted for %.1f s, no beep for %.1f s", mutedSeconds, findLongestInterval(beeps))
+			assert.InDelta(t, mutedSeconds+0.9, findLongestInterval(beeps), 1.2, "only the muted time has no beep: %v", beeps)
 		})
 	}
 }

@@ -3,6 +3,8 @@
 // and mark in the audio output. Times are in ms since 1970.
 const recording = { frames: [], slates: [], silences: [], marks: [], states: [], errors: [], underruns: [], rateChanges: [], silentSince: 0, opened: 0 };
 const SLATE_HEIGHT = 36;
+// By default a page lists only its first 250 requests, which LL-HLS makes in about 12 s.
+performance.setResourceTimingBufferSize(100_000);
 const toWallTime = (time) => performance.timeOrigin + time;
 
 function readBarcode(context, picture) {
