@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2/hpack"
 	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 func newDetachedHTTP2() *http2Protocol { return newHTTP2(&connection{loop: &loop{}}) }
@@ -74,7 +76,7 @@ func TestTemplatesMatchTheDecoder(t *testing.T) {
 		{Name: "x-forwarded-proto", Value: "https"}, {Name: "cookie", Value: "a=1"},
 		{Name: "Upper"}, {Name: ":path", Value: "/"}, {Name: "x-large", Value: strings.Repeat("x", 4000)},
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var blocks [][]byte
 		encoder := newRequestEncoder()
 		for range 8 {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 // findOptimum enumerates every solution of a problem with one group.
@@ -28,7 +30,7 @@ func findOptimum(items [][]Option, spare Vector) float64 {
 }
 
 func TestSolutionIsFeasibleAndBoundsTheOptimum(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		drawNumber := func(low, high int) float64 { return float64(rapid.IntRange(low, high).Draw(t, "number")) }
 		group := Group{Resources: [...]int{0, 1, 2, 3}}
 		for range int(drawNumber(0, 7)) {
