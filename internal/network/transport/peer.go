@@ -30,6 +30,8 @@ type peer struct {
 	members *cluster.Members
 	// wakeAt is when the goroutine runs next, and usedAt the last use by either end.
 	wakeAt, usedAt time.Duration
+	// connectedAt is when the latest connection was established, even if it has ended.
+	connectedAt time.Duration
 	// collected is what the metrics have counted.
 	collected link.Counters
 	isClosed  bool
@@ -138,13 +140,14 @@ func (p *peer) getStatus(now time.Duration) PeerStatus {
 // connect makes opened the peer's only connection. It requires p.mutex.
 func (p *peer) connect(opened *connection, now time.Duration) {
 	t := p.transport
+	// The peer closes the former connection when it accepts opened, so p.connection may be nil already.
+	if p.link.HeardAt() < p.connectedAt && now-p.connectedAt >= redialSilence && opened.remote.Incarnation == p.dialer.lastHello.Incarnation {
+		t.warn("a peer accepts TCP connections, but no datagram arrives: open the UDP port of peer_address in both directions", "peer", p.name)
+	}
 	if p.connection != nil {
-		if p.link.HeardAt() < p.connection.establishedAt {
-			t.warn("a peer accepts TCP connections, but no datagram arrives: open the UDP port of peer_address in both directions", "peer", p.name)
-		}
 		p.disconnect()
 	}
-	p.connection, opened.peer, opened.establishedAt = opened, p, now
+	p.connection, p.connectedAt, opened.peer, opened.establishedAt = opened, now, p, now
 	p.dialer.failureCount, p.dialer.lastHello = 0, opened.remote
 	p.link.Connect(now, opened.remote.Incarnation)
 	t.register(opened)
