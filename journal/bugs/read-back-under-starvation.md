@@ -2,7 +2,7 @@
 
 One run of `recovery-starvation` under heavy steal had 4 such violations, and its output was lost.
 
-**Can a saved part be reported absent or wrong?** Wrong content is the rule `P1.saved_content`, so these were a 404, a 503, no response, or a 200 after 10 s. A 404 needs two replicas that say that they never accepted the slot, or have expired it. A failed or late call counts as unknown, so no delay leads there.
+**Can a saved part be reported absent or wrong?** Wrong content is the rule `P1.content`, so these were a 404, a 503, no response, or a 200 after 10 s. A 404 needs two replicas that say that they never accepted the slot, or have expired it. A failed or late call counts as unknown, so no delay leads there.
 
 12 channels on three cores, one run each:
 

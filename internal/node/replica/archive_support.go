@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"iter"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -22,19 +21,42 @@ func (s *Service) ReadDeleted(key media.PartKey) (payload []byte, epoch uint64) 
 	return record.Payload, record.Epoch
 }
 
-// ScanFrom iterates over the saved records from index on, in every generation of channel's record in the directory.
-func (r *Reader) ScanFrom(ctx context.Context, channelID string, index uint64) iter.Seq2[*media.IndexRecord, error] {
-	return func(yield func(*media.IndexRecord, error) bool) {
-		channel, _ := r.env.Directory.FindChannel(channelID)
-		for _, set := range listReplicaSets(channel) {
-			if set.Generation < media.GenerationOf(index) {
-				continue
-			}
-			for record, err := range r.scanGeneration(ctx, channel, &set, index, time.Time{}, time.Time{}) {
-				if !yield(record, err) || err != nil {
-					return
-				}
-			}
+// ScanFrom calls visit with the saved records from index on, in every generation of channel's record in the directory.
+// It calls onGap wherever it passes entries that have expired or are lost, also at the end of the log.
+func (r *Reader) ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func() error) error {
+	skipTo := func(next uint64) error {
+		if next <= index {
+			return nil
 		}
+		index = next
+		return onGap()
 	}
+	channel, _ := r.env.Directory.FindChannel(channelID)
+	for _, set := range listReplicaSets(channel) {
+		if set.Generation < media.GenerationOf(index) {
+			continue
+		}
+		span, err := r.findRange(ctx, channel, &set, time.Time{})
+		if err == nil {
+			err = skipTo(media.FirstIndex(set.Generation))
+		}
+		if err != nil {
+			return err
+		}
+		for record, err := range r.scanRange(ctx, channelID, span, index, time.Time{}) {
+			if err == nil {
+				err = skipTo(record.Entry.Index)
+			}
+			if err != nil {
+				return err
+			}
+			visit(record)
+			index++
+		}
+		if err := skipTo(span.logEnd); err != nil {
+			return err
+		}
+		index = media.FirstIndex(set.Generation + 1)
+	}
+	return nil
 }

@@ -27,7 +27,12 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
 				continue
 			}
-			for record, err := range r.scanGeneration(ctx, channel, &set, 0, from, to) {
+			span, err := r.findRange(ctx, channel, &set, from)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for record, err := range r.scanRange(ctx, channelID, span, 0, to) {
 				if err != nil {
 					yield(nil, err)
 					return
@@ -41,15 +46,10 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 	}
 }
 
-// scanGeneration iterates over at least the records of set from minIndex on that overlap [from, to).
-func (r *Reader) scanGeneration(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, minIndex uint64, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+// scanRange iterates over at least the records of span from minIndex on that start before to.
+func (r *Reader) scanRange(ctx context.Context, channelID string, span indexRange, minIndex uint64, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
-		span, err := r.findRange(ctx, channel, set, from)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		for key := (media.PartKey{Channel: channel.ID, Index: max(span.First, minIndex)}); key.Index < span.Next; {
+		for key := (media.PartKey{Channel: channelID, Index: max(span.First, minIndex)}); key.Index < span.Next; {
 			payloads, err := r.readSlots(ctx, key, span.Next-key.Index)
 			if errors.Is(err, ErrRemoved) {
 				key.Index = r.findFirstRetained(ctx, key, span.Next)
@@ -107,6 +107,7 @@ func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *c
 		if answer.First < answer.Next {
 			union.First, union.Next = min(union.First, answer.First), max(union.Next, answer.Next)
 		}
+		union.logEnd = max(union.logEnd, answer.Next)
 		union.ClockSteps = append(union.ClockSteps, answer.ClockSteps...)
 		union.LatestGeneration = max(union.LatestGeneration, answer.LatestGeneration)
 	}

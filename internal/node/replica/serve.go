@@ -61,6 +61,8 @@ type indexRange struct {
 	ClockSteps []replication.IndexSpan `json:"clock_steps,omitempty"`
 	// LatestGeneration is the channel's generation in the replica's directory.
 	LatestGeneration uint32 `json:"latest_generation"`
+	// logEnd is the highest Next in the answers of findRange, also of those without an entry.
+	logEnd uint64
 }
 
 func (s *Service) serveReads() {

@@ -56,6 +56,8 @@ type channel struct {
 	// confirmedAt is the start of the latest advance that has confirmed the log's end.
 	confirmedAt time.Time
 	cataloger   string
+	// wasCutOff is true if this node heard no other replica at the last step, so that one of them may have taken over.
+	wasCutOff bool
 	// needsExchange is true if another replica may have a later copy. replicas is that of the last step.
 	needsExchange bool
 	replicas      []string
@@ -143,9 +145,12 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 		return
 	}
 	// Asking for a peer's state speeds up its heartbeats, so an idle channel does not.
-	if cataloger := orderReplicas(s.env, record.Replicas)[0]; cataloger != c.cataloger {
-		c.cataloger, c.exchangedAt = cataloger, time.Time{}
+	cataloger := orderReplicas(s.env, record.Replicas)[0]
+	isCutOff := cataloger == s.env.Self.Name && !c.isCataloger()
+	if cataloger != c.cataloger || c.wasCutOff && !isCutOff {
+		c.exchangedAt = time.Time{}
 	}
+	c.cataloger, c.wasCutOff = cataloger, isCutOff
 	isCataloger := c.cataloger == s.env.Self.Name
 	if !isCataloger {
 		s.audience.addBatch(c.audience.takeBatch())
@@ -230,7 +235,7 @@ func (c *channel) step(ctx context.Context, isCataloger bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if !isCataloger {
-		return c.updates.run(ctx, func() error { return c.exchangeCopies(ctx) })
+		return c.updates.run(ctx, func() error { return c.exchangeCopies(ctx, false) })
 	}
 	if err := c.advance(ctx, false); err != nil {
 		return err
@@ -249,9 +254,11 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 			confirms = confirms && (c.confirmedAt.Before(requestedAt) || c.catalog.IsPartial)
 			isStandby := c.cataloger != s.env.Self.Name
 			needsExchange = c.needsExchange || c.exchangedAt.IsZero() || (isStandby || c.catalog.IsPartial && confirms) && time.Since(c.exchangedAt) > stepInterval
+			// No scan shows whether the end of a deleted channel's show has expired.
+			needsExchange = needsExchange || record.Deleted && len(c.catalog.Shows) > 0 && !c.catalog.GetLatest().HasEnded
 		})
 		if needsExchange {
-			if err := c.exchangeCopies(ctx); err != nil {
+			if err := c.exchangeCopies(ctx, false); err != nil {
 				return err
 			}
 		}
@@ -266,11 +273,10 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		})
 		isBehind := status.Last != nil && status.Last.Index >= nextIndex || media.GenerationOf(nextIndex) < record.Generation
 		if !record.Deleted && (confirms || isOverdue || isBehind || !status.IsCaughtUp) {
-			for saved, err := range s.reader.ScanFrom(ctx, c.key.ID, nextIndex) {
-				if err != nil {
-					return fmt.Errorf("read the index of channel %s: %w", c.key.ID, err)
-				}
-				c.addRecord(record, saved)
+			// Entries expire once another replica's catalog has them, and a catalog that had skipped them would replace that one.
+			onGap := func() error { return c.exchangeCopies(ctx, true) }
+			if err := s.reader.ScanFrom(ctx, c.key.ID, nextIndex, func(saved *media.IndexRecord) { c.addRecord(record, saved) }, onGap); err != nil {
+				return fmt.Errorf("read the index of channel %s: %w", c.key.ID, err)
 			}
 		}
 		if !record.Deleted && c.getRecord().Deleted {

@@ -231,8 +231,8 @@ func (c *channel) callPeers(ctx context.Context, peers []string, request exchang
 	return responses
 }
 
-// exchangeCopies gives this node and a majority of the replicas the latest of their copies.
-func (c *channel) exchangeCopies(ctx context.Context) (err error) {
+// exchangeCopies gives this node and a majority of the replicas the latest of their copies. With needsAll, every replica that is not silent must answer.
+func (c *channel) exchangeCopies(ctx context.Context, needsAll bool) (err error) {
 	s, record := c.service, c.getRecord()
 	var request exchangeMessage
 	c.update(func() { request = c.describeCopy() })
@@ -240,6 +240,11 @@ func (c *channel) exchangeCopies(ctx context.Context) (err error) {
 	responses := c.callPeers(ctx, peers, request)
 	if len(peers) > 0 && !slices.ContainsFunc(record.Replicas, func(name string) bool { _, hasAnswered := responses[name]; return hasAnswered }) {
 		return errors.New("no other replica of the channel answers")
+	}
+	for _, name := range record.Replicas {
+		if _, hasAnswered := responses[name]; needsAll && !hasAnswered && slices.Contains(peers, name) && !s.env.Transport.Peer(name).Silent {
+			return fmt.Errorf("replica %s has not compared its show catalog", name)
+		}
 	}
 	oldest := append(slices.Clip(record.EarlierSets), record.ReplicaSet)[0]
 	var outdatedPeers []string
