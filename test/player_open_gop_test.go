@@ -55,6 +55,7 @@ func TestPlayerShowsOpenGOPsWithABPyramid(t *testing.T) {
 				encodeClip(t, test.frameRate, "-t", "60", "-s", "320x180", "-preset", "veryfast", "-x264-params", "open-gop=1:b-adapt=0:"+test.x264Parameters))
 			time.Sleep(2 * time.Second) // The first keyframe is an IDR picture.
 			tab := openLibraryPage(t, running, test.protocol)
+			tab.waitForVideo(time.Time{}, 1)
 			assert.Greater(t, len(tab.observe(4*time.Second).Frames), 30)
 
 			// The return to the live point is a seek, which restarts the decoder at another keyframe.

@@ -20,4 +20,12 @@ Leading frames are now removed from every part, not only the first. A seek resta
 
 **Tests.** `player/test/{playout,random-access}.test.ts`, `TestViewerJoinsAtKeyframeZero` and `TestPlayerShowsOpenGOPsWithABPyramid`.
 
-**A seek that precedes its keyframe.** One run of `TestPlayerShowsOpenGOPsWithABPyramid` had a decode error at the first P picture after a keyframe, just after the join, and 14 repetitions had none. By reading, a seek can target video that has not arrived, and the keyframe was then appended unconverted. It is now converted. A unit test failed first, but it is not proven that this caused the error.
+**A seek that precedes its keyframe.** One run of `TestPlayerShowsOpenGOPsWithABPyramid` had a decode error at the first P picture after a keyframe, just after the join, and 14 repetitions had none. By reading, a seek can target video that has not arrived, and the keyframe was then appended unconverted. It is now converted. A unit test failed first, but this was a wrong guess at the cause: the error came back.
+
+**Filler after a P picture.** A trace of every append and seek caught that error in 1 of 121 joins. Each of ten traces had the same sequence. Video was cut off after a P picture whose B-frames had not arrived, and filler started at a presentation time before that picture's. The SourceBuffer then removes the picture. Chromium's decoder has already read it, and evidently continues with the first keyframe after its time, which skips the filler and the preroll. With closed GOPs that is a silent freeze of up to one keyframe interval. An open GOP is entered unconverted, and fails.
+
+| Option | Result |
+|---|---|
+| Remove the stale commands from every GOP | Not built. It changes the reference lists of an uninterrupted decoder, and leaves the freeze |
+| Start filler at the highest presentation time | Not built. The preroll and the B-frames after it have the same fault |
+| Present no frame of a GOP before a frame of the previous one (`presentation-order.ts`) | Chosen. With filler forced once or twice a second, 0 of 96 joins had the error, against 6 of 64. LL-HLS with 7 B-frames showed 412 pictures, against 269 |

@@ -69,6 +69,10 @@ interface Sample {
   data: Bytes;
 }
 
+export function isKeyframe(sample: Sample | undefined): boolean {
+  return ((sample?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0;
+}
+
 /** Returns the decode time of a part in ticks, and its samples. Throws RangeError if it is malformed. */
 export function readSamples(part: Bytes): { start: number; samples: Sample[] } {
   const readHeader = openBox(part, "moof", "traf", "tfhd");
@@ -106,8 +110,7 @@ export function readTiming(fragment: Bytes, timescale: number): Timing {
     [end, lowestOffset] = [end + duration, Math.min(lowestOffset, end - start + offset)];
     return { decodeTime: toTime(decodeTicks), presentationTime: toTime(decodeTicks + offset) };
   });
-  const keyframe = ((samples[0]?.flags ?? 0) & SAMPLE_IS_NOT_SYNC) === 0;
-  return { start: toTime(start), end: toTime(end), offset: toTime(lowestOffset), keyframe, frames };
+  return { start: toTime(start), end: toTime(end), offset: toTime(lowestOffset), keyframe: isKeyframe(samples[0]), frames };
 }
 
 export function decodeBase64(text: string): Bytes {

@@ -11,8 +11,10 @@ import {
   MAX_FILLER_DURATION,
   readDisplaySize,
   readSamples,
+  readTiming,
 } from "./fmp4.js";
 import { isNonIdrPicture } from "./h264.js";
+import { PresentationOrder } from "./presentation-order.js";
 import { type Bytes, TRACK_ENTRIES, VIDEO_TIMESCALE } from "./protocol.js";
 import { RandomAccess } from "./random-access.js";
 import { type Span, sliceFrames, TOLERANCE } from "./span.js";
@@ -34,11 +36,16 @@ export interface VideoSpan extends Span {
 }
 
 /** An appended range. The track of filler is TRACK_ENTRIES. */
-interface VideoRange extends Pick<VideoSpan, "start" | "end" | "track" | "ordinal" | "keyframe"> {
+interface VideoRange extends Pick<VideoSpan, "start" | "end" | "track" | "ordinal"> {
   /** The decode time of the last frame. */
   decodeTime: number;
-  /** The presentation time of the keyframe, if it starts an open GOP that was appended as the continuation of another. */
-  dependentKeyframeTime?: number | undefined;
+}
+
+/** An appended keyframe. */
+interface Keyframe {
+  presentationTime: number;
+  /** The ordinal of its span, if it starts an open GOP that was appended as the continuation of another. */
+  dependentOrdinal: number | undefined;
 }
 
 /** Returns the presentation time of the keyframe of span, if that starts an open GOP. */
@@ -54,6 +61,8 @@ function followsFrame(span: Span, frame: { decodeTime: number } | undefined): bo
 
 export class VideoQueue {
   ranges: VideoRange[] = [];
+  #keyframes: Keyframe[] = [];
+  #order = new PresentationOrder();
   /** Decodable spans that are not appended yet. */
   #pending: { span: VideoSpan; isProvisional: boolean }[] = [];
   /** The spans from the last keyframe on, whether they were appended or came too late. */
@@ -109,7 +118,7 @@ export class VideoQueue {
     // Filler far behind the playhead would never be shown.
     let start = Math.max(this.ranges.at(-1)?.end ?? 0, Math.min(end, position) - 2 * VIDEO_GRACE);
     if (end - start <= TOLERANCE || end - start > BACK_BUFFER) return;
-    this.ranges.push({ start, end, track: TRACK_ENTRIES, ordinal: 0, keyframe: true, decodeTime: end });
+    this.ranges.push({ start, end, track: TRACK_ENTRIES, ordinal: 0, decodeTime: end });
     for (let count = Math.ceil((end - start) / MAX_FILLER_DURATION); count > 0; count--) {
       const fragmentEnd = start + (end - start) / count;
       this.#append(this.#fillerInit, encodeFiller(start, fragmentEnd));
@@ -119,8 +128,9 @@ export class VideoQueue {
 
   /** Removes the video before the last keyframe up to end. A SourceBuffer also removes the frames that depend on removed ones. */
   removeBefore(end: number): void {
-    const first = this.ranges.findLast(({ keyframe, start }) => keyframe && start <= end);
-    if (first && first.start > TOLERANCE) this.buffer.removeBefore(first.start - TOLERANCE);
+    const firstTime = this.#findKeyframe(end)?.presentationTime ?? 0;
+    if (firstTime > TOLERANCE) this.buffer.removeBefore(firstTime - TOLERANCE);
+    this.#keyframes = this.#keyframes.filter(({ presentationTime }) => presentationTime >= firstTime);
     this.ranges = this.ranges.filter((range, index, ranges) => range.end > end || index === ranges.length - 1);
   }
 
@@ -141,11 +151,9 @@ export class VideoQueue {
    */
   prepareSeek(position: number): boolean {
     this.#seekPosition = position;
-    const first = this.ranges.findLast(
-      ({ keyframe, start, dependentKeyframeTime = start }) => keyframe && dependentKeyframeTime <= position,
-    );
-    if (first?.dependentKeyframeTime === undefined) return false;
-    const [spans, pending] = [this.#history.filter(({ ordinal }) => ordinal >= first.ordinal), this.#pending];
+    const firstOrdinal = this.#findKeyframe(position)?.dependentOrdinal;
+    if (firstOrdinal === undefined) return false;
+    const [spans, pending] = [this.#history.filter(({ ordinal }) => ordinal >= firstOrdinal), this.#pending];
     this.clear();
     for (const span of spans) this.#appendSpan(span, position);
     this.#pending = pending;
@@ -154,12 +162,19 @@ export class VideoQueue {
 
   #removeRanges(): void {
     if (this.ranges.length > 0) this.buffer.removeBefore(Infinity);
-    this.ranges = [];
+    [this.ranges, this.#keyframes, this.#order] = [[], [], new PresentationOrder()];
   }
 
-  #append(init: Init, fragment: Bytes): void {
-    this.buffer.append(init, fragment);
-    this.#lastFragment = fragment;
+  /** Returns the keyframe with which a decoder starts at position. */
+  #findKeyframe(position: number): Keyframe | undefined {
+    return this.#keyframes.findLast(({ presentationTime }) => presentationTime <= position);
+  }
+
+  #append(init: Init, fragment: Bytes, dependentOrdinal?: number): void {
+    this.#lastFragment = this.#order.delayEarlyFrames(fragment);
+    this.buffer.append(init, this.#lastFragment);
+    const { keyframe, frames } = readTiming(this.#lastFragment, VIDEO_TIMESCALE);
+    if (keyframe && frames[0]) this.#keyframes.push({ presentationTime: frames[0].presentationTime, dependentOrdinal });
   }
 
   #convertSpan({ data }: VideoSpan): Bytes | undefined {
@@ -173,14 +188,15 @@ export class VideoQueue {
     this.#sequence = isDecodable && isRecent(earlier[0] ?? span) ? [...earlier, span] : [];
     this.#history = [...this.#history.filter(isRecent), span];
     if (span.keyframe) this.#fillerInit = createFillerInit(readDisplaySize(span.init.data));
-    const { start, end, track, ordinal, keyframe } = span;
-    const range: VideoRange = { start, end, track, ordinal, keyframe, decodeTime: span.frames.at(-1)?.decodeTime ?? start };
+    const { start, end, track, ordinal } = span;
+    const range: VideoRange = { start, end, track, ordinal, decodeTime: span.frames.at(-1)?.decodeTime ?? start };
     // Filler between consecutive spans would reset the decoder, whose state an open GOP needs.
     const openGopStart = findOpenGopStart(span);
     if (last?.track === track && last.ordinal === ordinal - 1 && (openGopStart ?? Infinity) > this.#seekPosition) {
-      if (span.keyframe) [this.#randomAccess, range.dependentKeyframeTime] = [undefined, openGopStart];
-      const fragment = this.#convertSpan(span);
-      if (fragment) this.#append(span.init, this.#lastFragment ? closeDecodeGap(this.#lastFragment, fragment) : fragment);
+      if (span.keyframe) this.#randomAccess = undefined;
+      const [previous, fragment] = [this.#lastFragment, this.#convertSpan(span)];
+      const dependentOrdinal = openGopStart === undefined ? undefined : ordinal;
+      if (fragment) this.#append(span.init, previous ? closeDecodeGap(previous, fragment) : fragment, dependentOrdinal);
       this.ranges.push(range);
       return;
     }

@@ -10,10 +10,16 @@ import { installBrowser } from "./mock-browser.js";
 
 /** A sample with one NAL unit, of type 1. */
 const NON_IDR_SLICE = Uint8Array.of(0, 0, 0, 1, 1);
+const IDR_SLICE = Uint8Array.of(0, 0, 0, 1, 5);
+const NOT_SYNC = 0x10000;
 
 function createPart(track: number, index: number, keyframe: boolean): VideoSpan {
   const [start, end] = [200 * index, 200 * (index + 1)];
-  const data = encodeFiller(start, end);
+  const filler = readSamples(encodeFiller(start, end));
+  const data = encodeFragment(
+    filler.start,
+    filler.samples.map((sample) => (keyframe ? sample : { ...sample, flags: NOT_SYNC })),
+  );
   return { ...readTiming(data, VIDEO_TIMESCALE), track, index, ordinal: index, keyframe, init: FILLER_INIT, data };
 }
 
@@ -145,4 +151,31 @@ test("the seek after a stall does not return to a picture before the one on scre
   await deliverParts(1, TRACK_AUDIO, TRACK_VIDEO_0);
   const skipped = playout.position - stallPosition;
   assert.ok(playout.isPlaying && skipped > 1000 / 60 && skipped < 50, `skipped ${skipped} ms`);
+});
+
+test("no frame from a keyframe on is presented before a frame that precedes that keyframe", () => {
+  const appended: Bytes[] = [];
+  const queue = new VideoQueue({ append: (_: unknown, fragment: Bytes) => appended.push(fragment) } as unknown as TrackBuffer);
+  // A B-pyramid in decoding order, as the presentation index of each frame. Each frame lasts 40 ms.
+  const addFrame = (presentationIndex: number, ordinal: number) => {
+    const offset = 3600 * (presentationIndex + 2 - ordinal);
+    const data = encodeFragment(3600 * ordinal, [{ duration: 3600, flags: ordinal ? NOT_SYNC : 0, offset, data: IDR_SLICE }]);
+    const timing = readTiming(data, VIDEO_TIMESCALE);
+    const [start, end] = [timing.start + 80, timing.end + 80];
+    queue.add({ ...timing, start, end, track: TRACK_VIDEO_0, index: 0, ordinal, init: FILLER_INIT, data }, false);
+    queue.appendSpans(0, true);
+  };
+  for (const [ordinal, presentationIndex] of [0, 4, 2, 1, 3, 8, 6, 5, 7].entries()) {
+    addFrame(presentationIndex, ordinal);
+    if (ordinal === 1) queue.appendFiller(190, 0);
+  }
+  const frames = appended.flatMap((fragment) => {
+    const { frames, keyframe } = readTiming(fragment, VIDEO_TIMESCALE);
+    return frames.map(({ presentationTime }, index) => ({ presentationTime, isKeyframe: keyframe && index === 0 }));
+  });
+  const times = frames.map(({ presentationTime }) => presentationTime);
+  assert.equal(frames.filter(({ isKeyframe }) => isKeyframe).length, 4);
+  for (const [index, { isKeyframe }] of frames.entries())
+    if (isKeyframe) assert.ok(Math.max(...times.slice(0, index)) < Math.min(...times.slice(index)), `${index} in ${times}`);
+  assert.deepEqual(times.slice(-4), [400, 320, 280, 360]);
 });
