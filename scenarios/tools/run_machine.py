@@ -27,6 +27,9 @@ CLOCK_PORT = 7900
 CAP_QUEUE_SECONDS = 0.2
 PAUSE_PROBE_SECONDS = 0.02
 PROFILE_SECONDS = 8
+METRIC_PREFIXES = ("livedge_", "process_", "go_gc_duration_seconds_count", "go_sched_gomaxprocs")
+# Histograms' buckets are sampled less often, which keeps the output small.
+BUCKET_SECONDS = 10
 
 
 def sleep_until(unix_time: float) -> None:
@@ -110,7 +113,7 @@ def measure_pauses(processor: int, start_time: int, pauses_ms) -> None:
 
 
 def read_machine_counters() -> dict[str, float]:
-    """Returns CPU seconds by state and by program, and the counters of disks and UDP."""
+    """Returns CPU seconds by state and by program, the seconds in which a task waited for a processor or a disk, and the counters of disks and the network."""
     counters, proc, tick_rate = collections.Counter(), pathlib.Path("/proc"), os.sysconf("SC_CLK_TCK")
     for state, ticks in zip(("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"), (proc / "stat").read_text().split()[1:]):
         counters[f"cpu.{state}"] = int(ticks) / tick_rate
@@ -122,6 +125,11 @@ def read_machine_counters() -> dict[str, float]:
                 counters[f"program.{words[1] if program == 'livedge' else program}"] += (int(fields[11]) + int(fields[12])) / tick_rate
     for fields in map(str.split, (proc / "diskstats").read_text().splitlines()):
         counters[f"disk.{fields[2]}.written_mb"], counters[f"disk.{fields[2]}.busy"] = int(fields[9]) * 512 / 1e6, int(fields[12]) / 1000
+    for resource in ("cpu", "io"):
+        with contextlib.suppress(OSError):
+            counters[f"pressure.{resource}"] = int((proc / "pressure" / resource).read_text().split()[4].removeprefix("total=")) / 1e6
+    for fields in map(str.split, (proc / "net/dev").read_text().replace(":", " ").splitlines()[2:]):
+        counters[f"net.{fields[0]}.sent_mb"], counters[f"net.{fields[0]}.sent_packets"] = int(fields[9]) / 1e6, int(fields[10])
     names, values = [line.split()[1:] for line in (proc / "net/snmp").read_text().splitlines() if line.startswith("Udp:")]
     return counters | collections.Counter({f"udp.{name}": int(value) for name, value in zip(names, values)})
 
@@ -145,7 +153,7 @@ def sample_series(nodes: list[dict], start_time: int, duration: int, interval: i
                 continue
             lines = read_admin(node, "/metrics", 0.3).decode().splitlines()
             silent_names = silent_names - {node["name"]} if lines else silent_names | {node["name"]}
-            for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(("livedge_", "process_", "go_gc_duration_seconds_count", "go_sched_gomaxprocs")) and "_bucket" not in line):
+            for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(METRIC_PREFIXES) and ("_bucket" not in line or second % BUCKET_SECONDS == 0)):
                 values[node["name"] + "." + name.removeprefix("livedge_").replace('"', "")] = float(value)
         for name, value in values.items():
             if latest.get(name, 0) != value:
@@ -172,8 +180,10 @@ def run_generator(arguments: argparse.Namespace, plan: dict, start_time: int) ->
     command += ["--start-at", time.strftime("%FT%TZ", time.gmtime(start_time)), "--quiet", "--result", output / "result.json", *machine["shard"]]
     if arguments.profile_at is not None:
         command += ["--cpu-profile", output / "generator.prof"]
+    # An edge machine has several generator processes, whose idle threads would take processors from each other.
+    environment = os.environ | ({"GOMAXPROCS": "2"} if machine["kind"] == "edges" else {})
     with open(output / "generator.log", "wb") as log:
-        subprocess.run(command, stdout=log, stderr=log, check=True)
+        subprocess.run(command, stdout=log, stderr=log, env=environment, check=True)
     subprocess.run(["xz", output / "result.json"], check=True)
 
 

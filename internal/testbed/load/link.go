@@ -51,7 +51,7 @@ func isIdeal(network scenario.Network, steps []scenario.BandwidthStep) bool {
 }
 
 // idealDialer leaves out TCP keep-alive, whose setup costs four system calls a connection.
-var idealDialer = net.Dialer{KeepAlive: -1}
+var idealDialer = net.Dialer{KeepAlive: -1, Control: allowAllLocalPorts}
 
 // dialNonblocking returns dial with the cheaper system calls of nonblocking.Conn.
 func dialNonblocking(dial emulator.DialFunc) emulator.DialFunc {
