@@ -23,6 +23,9 @@ const never = time.Duration(math.MinInt64 / 2)
 const (
 	// maxQueueDelay is the data, beyond a round trip's, that a response commits to its connection.
 	maxQueueDelay = 60 * time.Millisecond
+	// minSteadyWindow is one TLS record of a steady path, in bytes. At a low bitrate, a part's
+	// audio would otherwise fill the window, and its video would need a second write.
+	minSteadyWindow = 4 << 10
 	// A rendition is too high once a busy path has fallen behind its bitrate by maxDeficit and half a round trip, which a
 	// retransmission can cost, over at least minShortfall.
 	// It also is if video is maxSteadyLag late and the path has no downHeadroom to catch up.
@@ -282,5 +285,8 @@ func (c *Controller) GetWindow(now time.Duration, bitrate float64) int {
 		queueDelay = maxRouteChange // Any less would limit the rate after a change of route, which would look like congestion.
 	}
 	window := max(capacity, bitrate/2) / 8 * (c.path.floorRoundTrip + queueDelay).Seconds()
+	if c.rendition != AudioOnly && c.IsSteady(now) {
+		window = max(window, minSteadyWindow)
+	}
 	return int(window) - int(c.path.WrittenBytes-c.path.DeliveredBytes)
 }

@@ -31,3 +31,11 @@ func TestBacklogOfAJoinConstrainsOnlyASlowPath(t *testing.T) {
 		assert.Equal(t, !expected, c.IsSteady(now), bitrate)
 	}
 }
+
+func TestSteadyPathTakesAWholePartOfALowBitrateInOneWrite(t *testing.T) {
+	const bitrate = 85_000
+	const partSize = bitrate / 8 / 5
+	steady, now := catchUp(1e9)
+	assert.Greater(t, steady.GetWindow(now, bitrate)+int(steady.path.WrittenBytes-steady.path.DeliveredBytes), partSize)
+	assert.Less(t, New(0, Sample{}, AudioOnly, false).GetWindow(0, bitrate), partSize, "the window of a response without video limits its audio")
+}
