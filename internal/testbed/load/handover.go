@@ -42,7 +42,8 @@ func (g *Generator) dispatchSession(ctx context.Context, plan *sessionPlan) (ban
 		switch err := g.handOver(ctx, plan, target); {
 		case err == nil:
 			return plan.InitialBandwidth
-		case errors.Is(err, errHandoverRefused) || errors.Is(err, syscall.ECONNREFUSED):
+		// A handover that is late for the end of the run finds the port closed.
+		case errors.Is(err, errHandoverRefused) || errors.Is(err, syscall.ECONNREFUSED) && g.readClock() < g.Scenario.Duration-handoverLeadTime:
 			g.invalidate("hand a session over to the generator of %s: %v", g.nodes[target].Name, err)
 			return plan.InitialBandwidth
 		}
