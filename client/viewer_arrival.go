@@ -15,11 +15,15 @@ const (
 	// minChunkIdle is that wait for a chunk, half a frame at 60 fps.
 	minChunkIdle = 8 * time.Millisecond
 	// A join starts to play without the rest of its backlog if that has taken maxBacklogWait, and would take as long again.
-	maxBacklogWait = 80 * time.Millisecond
+	// A backlog that arrives at minAwaitedSpeed times real time is awaited: playing through it would take over 12 times as long.
+	maxBacklogWait  = 80 * time.Millisecond
+	minAwaitedSpeed = 4
 	// Video that is still late maxBacklogDuration after its request is typical of the path.
 	maxBacklogDuration = 4 * time.Second
-	// At an edge that was cold, chunks follow the first live part within firstChunkWait.
+	// At an edge that was cold, chunks follow the first live part within firstChunkWait. At one that already
+	// streams the audio, they follow once that part is acknowledged, with the next frame: within maxFrameWait and a round trip.
 	firstChunkWait = 15 * time.Millisecond
+	maxFrameWait   = 70 * time.Millisecond
 	// joinSwitchWait, after a round trip, is how long an edge takes to measure the path of a join.
 	joinSwitchWait = 125 * time.Millisecond
 )
@@ -47,15 +51,19 @@ func (v *Viewer) observeJoinVideo(now time.Duration, stream *viewerStream, part 
 		v.firstVideoTime, v.firstVideoPoint = part.started, part.timing.StartPoint()
 		if stream.request.IsJoin && part.Track > stream.maxVideo && !stream.hasJoinSwitch {
 			// The edge selects a higher rendition once it has seen the acknowledgements.
-			v.buffer.StartTime = part.started + v.clock.RoundTrip() + joinSwitchWait
+			v.joinSwitchTime = part.started + v.clock.RoundTrip() + joinSwitchWait
+			v.buffer.StartTime = v.joinSwitchTime
 		}
 	}
 	end := part.timing.EndPoint()
 	elapsed := now - v.firstVideoTime
-	if elapsed < maxBacklogWait || stream.isVideoLive || v.buffer.StartsEarly {
+	if elapsed < maxBacklogWait || stream.isVideoLive {
 		return
 	}
-	if speed := float64(end.Sub(v.firstVideoPoint)) / float64(elapsed); float64(v.lastAudio.EndPoint().Sub(end)) > (speed-1)*float64(maxBacklogWait) {
+	switch speed := float64(end.Sub(v.firstVideoPoint)) / float64(elapsed); {
+	case speed >= minAwaitedSpeed:
+		v.buffer.StartsEarly = false // Slow start can hide the speed at first.
+	case !v.buffer.StartsEarly && float64(v.lastAudio.EndPoint().Sub(end)) > (speed-1)*float64(maxBacklogWait):
 		v.buffer.StartsEarly = true
 		v.buffer.Pacer.ObserveArrival(now, v.lowestAudioAge)
 	}
@@ -72,7 +80,11 @@ func (v *Viewer) observeVideoArrival(now time.Duration, stream *viewerStream, sp
 		v.buffer.Pacer.ObserveArrival(now, v.audioAge)
 	}
 	if !v.buffer.IsLive && !isChunk && !stream.isWhole {
-		v.buffer.StartTime = max(v.buffer.StartTime, now+firstChunkWait)
+		wait := firstChunkWait
+		if v.isAudioChunked {
+			wait = v.clock.RoundTrip() + maxFrameWait
+		}
+		v.buffer.StartTime = max(v.buffer.StartTime, now+wait)
 	}
 	v.buffer.IsLive = true
 }
@@ -91,7 +103,7 @@ func (v *Viewer) observeForm(now time.Duration, part *receivedPart) {
 	if wasChunked || !v.isAudioChunked || !v.isVideoChunked || v.hasChunks && now-v.joinTime > maxBacklogDuration {
 		return
 	}
-	v.hasChunks, v.buffer.IsLive = true, false
+	v.hasChunks, v.buffer.IsLive, v.buffer.StartTime = true, false, v.joinSwitchTime
 	v.buffer.Pacer.Restart()
 	part.idle = 0 // The chunks since the last entry come at once.
 	for _, stream := range v.streams {

@@ -44,6 +44,8 @@ type viewerPosition struct {
 	// firstVideoTime is when the join's video began to arrive, at firstVideoPoint.
 	firstVideoTime  time.Duration
 	firstVideoPoint playout.Point
+	// Until joinSwitchTime, the edge may replace that video with a higher rendition.
+	joinSwitchTime time.Duration
 	// isAudioChunked and isVideoChunked describe the latest media, and hasChunks is true once both were.
 	isAudioChunked, isVideoChunked bool
 	hasChunks                      bool

@@ -159,7 +159,7 @@ func (v *Viewer) handleSwitch(now time.Duration, stream *viewerStream, message p
 	}
 	if isFollowed && stream.hasVideoPart && !v.buffer.HasStarted() {
 		v.restartJoin()
-		v.buffer.StartTime, stream.isVideoLive, stream.hasJoinSwitch = 0, false, true
+		v.buffer.StartTime, v.joinSwitchTime, stream.isVideoLive, stream.hasJoinSwitch = 0, 0, false, true
 	}
 	if track != noVideo {
 		stream.request.VideoFrom, stream.request.AlignToKeyframe = message.Index, true

@@ -389,3 +389,17 @@ func TestLongerChunksOfABusyEdgeCauseNoStepDown(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinOnAFastLinkStartsAtItsPlayoutTarget(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	group := &scenario.ChannelGroup{LadderKbps: []float64{2500, 1200, 500}, AudioKbps: 64, AudioSampleRate: 48000, FrameRate: 30, KeyframeInterval: 4 * time.Second}
+	path := virtualPath{isStreaming: true, isProxied: true}
+	runVirtualShow(t, f, group, path, func(t *testing.T, edge *virtualEdge) {
+		for range 19 { // The joins are spread over the keyframe interval.
+			session := virtualSession{network: scenario.Network{RoundTrip: 40 * time.Millisecond}, steps: []scenario.BandwidthStep{{Kbps: 40_000}}, length: 1470 * time.Millisecond}
+			session.play(t, edge, path)
+			require.NotEmpty(t, session.video)
+			assert.Less(t, session.video[0].Delay, virtualChunkDelay+250*time.Millisecond)
+		}
+	})
+}
