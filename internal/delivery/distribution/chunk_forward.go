@@ -34,7 +34,7 @@ func (sub *subscriber) hasCapacityForChunks() bool {
 // isStreaming reports whether the subscriber gets the chunks of track as they arrive, and gives it a bit if so.
 func (sub *subscriber) isStreaming(track media.Track) bool {
 	s, feed := sub.stream, &sub.chunks
-	if sub.mode != modeFull || !(sub.streamed &^ (sub.suspended | sub.withdrawn | feed.interrupted)).Contains(track) || !sub.hasCapacityForChunks() {
+	if !sub.hasPayloads() || !(sub.streamed &^ (sub.suspended | sub.withdrawn | feed.interrupted)).Contains(track) || !sub.hasCapacityForChunks() {
 		return false
 	}
 	if feed.bit == 0 {
@@ -132,7 +132,7 @@ func (sub *subscriber) sendChunks(chunks []*heldChunk, index uint64) bool {
 
 func (m *chunkMessage) send() bool {
 	sub, track := m.subscriber, m.chunks[0].Track
-	s, message, reportDrop := sub.stream, transport.Message{Class: transport.Audio, Deadline: sub.stream.now.Add(audioLifetime)}, sub.peer.audioDrops.onDrop
+	s, message, reportDrop := sub.stream, transport.Message{Class: sub.getNoticeClass(), Deadline: sub.stream.now.Add(audioLifetime)}, sub.peer.audioDrops.onDrop
 	if track.IsVideo() {
 		message, reportDrop = newVideoMessage(sub.getPriority(track, m.index), s.now), sub.getVideoDropHandler(track, m.index)
 	}

@@ -15,6 +15,12 @@ func (s *stream) putChunk(chunk *media.Chunk, isSaved bool) {
 	if !isNew {
 		s.meter.measureDuplicate(len(chunk.Payload))
 	}
+	if isSaved && !held.isSaved && held.recipients != 0 {
+		// Subscribers have the unsaved copy of another source, and wait for a notice.
+		notice := &media.ChunkNotice{Channel: chunk.Channel, Epoch: chunk.Epoch, Session: chunk.Session}
+		notice.Frames[chunk.Track] = media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()}
+		s.putChunkNotice(notice)
+	}
 	held.isSaved, s.epoch = held.isSaved || isSaved || !chunk.IsImmediate && s.hasEarlyNotice(chunk), max(s.epoch, chunk.Epoch)
 }
 

@@ -453,6 +453,29 @@ func TestHandoverKeepsEveryChunk(t *testing.T) {
 	})
 }
 
+func TestReturnToTheFirstRouteDelaysNoFrame(t *testing.T) {
+	for _, tier := range []Tier{TierEdge, TierRelay} {
+		t.Run(string(tier), func(t *testing.T) {
+			simulateChunks(t, 1, func(s *simulation) {
+				h, node := s.startHost(testChannel), "d-edge-0"
+				v := s.startViewer(node, testChannel, topDemand)
+				if time.Sleep(3 * time.Second); tier == TierRelay {
+					node = s.getPrimary(TierEdge, node)
+				}
+				first := s.getPrimary(tier, node)
+				s.setCut(true, node, first)
+				time.Sleep(3 * time.Second)
+				s.setCut(false, node, first)
+				from := h.newest.Load()
+				require.NotEqual(t, first, s.getPrimary(tier, node))
+				time.Sleep(2 * returnDelay)
+				require.Equal(t, first, s.getPrimary(tier, node))
+				require.LessOrEqual(s.t, v.getMaxFrameAge(topTrack, from, h.newest.Load()-1), v.getMaxFrameAge(topTrack, from-3, from-1))
+			})
+		})
+	}
+}
+
 func TestPartInPiecesFromAnEarlierReleaseIsAssembled(t *testing.T) {
 	simulateChunks(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)

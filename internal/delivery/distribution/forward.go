@@ -95,7 +95,7 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 	return sub.peer.offerVideo(&outgoing, sub.getPriority(track, r.index), sub.getVideoDropHandler(track, r.index), s.now)
 }
 
-// getNoticeClass returns the class of index records and notices.
+// getNoticeClass returns the class of index records, audio chunks and notices.
 func (sub *subscriber) getNoticeClass() transport.Class {
 	if sub.mode == modeFull {
 		return transport.Audio

@@ -118,6 +118,11 @@ func (v *verdict) hasSpareCapacity() bool {
 	return v.health == healthGood && !v.isBusy && !v.isLate && !v.isInboundFull()
 }
 
+// hasLackedCPU reports whether the peer is busy, or was overloaded within recurrenceWindow.
+func (v *verdict) hasLackedCPU(now time.Time) bool {
+	return v.isBusy || now.Sub(v.overloadedAt) < recurrenceWindow
+}
+
 // isOutboundFull reports whether the link to the peer has no capacity beyond live media.
 func (v *verdict) isOutboundFull() bool { return v.Cutoff < bandOptional.getFirstPriority() }
 

@@ -46,6 +46,9 @@ type probe struct {
 	startedAt time.Time
 	// tracks are the video tracks that must arrive.
 	tracks media.TrackSet
+	// keepsChunks is set if the probe carries chunks too. Those that start only after the change pause for
+	// a round trip at each hop, but a second copy of them costs CPU time that a recently overloaded node lacks.
+	keepsChunks bool
 	// partCounts has the number of live parts that have arrived in time, by track.
 	partCounts [media.TrackCount]int
 }
@@ -158,6 +161,7 @@ func (r *route) tryCandidate(c *candidate, reason probeReason, tracks media.Trac
 	src := r.ensureSource(*c)
 	src.shed = 0
 	r.probe = &probe{route: r, source: src, reason: reason, budget: budget, startedAt: s.now, tracks: tracks}
+	r.probe.keepsChunks = reason == reasonReturn && !r.isLate && !c.peer.verdict.Load().hasLackedCPU(s.now) && !r.primary.peer.verdict.Load().hasLackedCPU(s.now)
 	s.hub.metrics.probes.WithLabelValues(string(reason)).Inc()
 	return true
 }
@@ -222,7 +226,9 @@ func (t *probe) update() {
 		if t.end(outcomeSuccess); t.reason == reasonLag {
 			r.stream.hub.shouldWakeAll.Store(true) // The budget has grown, and audio cannot wait for its next entry.
 		}
-		r.switchPrimary(src.candidate, string(t.reason))
+		if r.switchPrimary(src.candidate, string(t.reason)); t.keepsChunks && r.stream.need.streamed != 0 {
+			r.watchReplicas() // The previous primary may have learned of saves sooner.
+		}
 	case hasFailed && t.reason == reasonLag && t.partCounts[media.TrackIndex] == 0 && !r.isFull(&src.candidate):
 		t.end(outcomeCanceled) // The channel itself may have stalled, which says nothing about the others.
 	case hasFailed:

@@ -75,8 +75,9 @@ func (src *source) getInterest() interest {
 		result.optional, _ = s.placement.filterRenditions(s.placement.target)
 		result.demanded &^= s.placement.getCapped()
 	}
+	takesChunks := true
 	if t := s.route.probe; t != nil && t.source == src {
-		result.mode, result.demanded = t.getMode(), result.demanded&t.tracks
+		result.mode, result.demanded, takesChunks = t.getMode(), result.demanded&t.tracks, t.getMode() == modeFull || t.keepsChunks
 	}
 	if src == s.route.primary {
 		result.mode = s.need.mode // What only a probe needs is a second copy at every hop.
@@ -86,7 +87,7 @@ func (src *source) getInterest() interest {
 	} else {
 		result.optional = 0
 	}
-	if result.mode != modeProbe {
+	if takesChunks {
 		result.streamed = s.need.streamed & result.demanded.With(media.TrackAudio)
 	}
 	// Chunks are collected once, before the backhaul, and stay together inside the site.
