@@ -139,6 +139,7 @@ func TestSequence(t *testing.T) {
 			})
 		}
 	}
+	derivedTrack := media.VideoTrack(3)
 	omitWithCause := func(cause string) func(*fixture) {
 		return func(f *fixture) { f.omit(4, video); f.signalGap(video, 4, 4, cause) }
 	}
@@ -176,6 +177,15 @@ func TestSequence(t *testing.T) {
 			omitWithCause("slow_reader")(f)
 		}, []Rule{RuleGapCause}},
 		{"host outage on a lossy last mile", nil, func(f *fixture) { f.scenario.Viewers[0].Network.Loss = 0.01; omitWithCause("host")(f) }, []Rule{RuleGapCause}},
+		{"end of a derived rendition on a clean last mile", nil, func(f *fixture) { f.signalGap(derivedTrack, 50, 50, "host") }, []Rule{RuleGapCause}},
+		{"end of a derived rendition on a lossy last mile", nil, func(f *fixture) {
+			f.scenario.Viewers[0].Network.Loss = 0.01
+			f.signalGap(derivedTrack, 50, 50, "host")
+		}, nil},
+		{"new generation of a derived rendition", nil, func(f *fixture) {
+			f.scenario.Viewers[0].Network.Loss = 0.01
+			f.signalGap(derivedTrack, 50, 50, "new_generation")
+		}, []Rule{RuleGapCause}},
 		{"catch-up without a fault", nil, omitWithCause("catch-up"), []Rule{RuleGapCause}},
 		{"catch-up after a fault", []scenario.Fault{makeFault(scenario.FaultPause, "site/eu-west", 0, second)}, omitWithCause("catch-up"), nil},
 		{"reordered parts", nil, func(f *fixture) {

@@ -26,10 +26,21 @@ type trackFrames struct {
 	runs      []frameRun
 	newest    frameRun
 	hasChunks bool
-	// followsFiller is true after a chunk without host frames, which is the rest of a part that lacks the track.
-	// It explains only the frames that are missing up to the part after fillerIndex.
-	followsFiller bool
-	fillerIndex   uint64
+	// fillerEnd is the end of the filler that continues newest without a hole, or 0. It starts
+	// with a chunk without host frames, which is the rest of a part that lacks the track.
+	fillerEnd time.Duration
+}
+
+// isContinuedAt reports whether position is within half a frame of the end of newest and its filler.
+func (t *trackFrames) isContinuedAt(position time.Duration) bool {
+	frameDuration := (t.newest.mediaEnd - t.newest.mediaStart) / time.Duration(max(t.newest.nextFrame-t.newest.firstFrame, 1))
+	return position <= max(t.newest.mediaEnd, t.fillerEnd)+frameDuration/2+timelineTolerance
+}
+
+func (t *trackFrames) addFiller(event *history.Event) {
+	if t.isContinuedAt(event.MediaStart) {
+		t.fillerEnd = max(t.fillerEnd, event.MediaEnd)
+	}
 }
 
 // frameRun is a whole part, or consecutive chunks with one index.
@@ -54,7 +65,7 @@ func (s *session) checkChunk(event *history.Event) {
 	if s.frames.tracks[event.Track].hasChunks = true; event.Frames.Count > 0 {
 		s.addFrames(event)
 	} else {
-		s.frames.tracks[event.Track].followsFiller, s.frames.tracks[event.Track].fillerIndex = true, event.Index
+		s.frames.tracks[event.Track].addFiller(event)
 	}
 }
 
@@ -71,9 +82,12 @@ func (s *session) addFrames(event *history.Event) {
 	}
 	newest, isSameGeneration := track.newest, media.GenerationOf(track.newest.index) == media.GenerationOf(run.index)
 	isLater := run.mediaStart > newest.mediaStart
+	if track.fillerEnd > 0 {
+		track.addFiller(event)
+	}
 	switch {
 	case !newest.hasFrames() || !isSameGeneration || !track.hasChunks:
-	case isLater && (run.firstFrame == newest.nextFrame || run.firstFrame > newest.nextFrame && track.followsFiller && run.index <= track.fillerIndex+1):
+	case isLater && (run.firstFrame == newest.nextFrame || run.firstFrame > newest.nextFrame && track.fillerEnd > 0 && track.isContinuedAt(run.mediaStart)):
 	case isLater && run.firstFrame > newest.nextFrame:
 		if !s.hasHostEvent(scenario.HostDuplicate, frames.Capture) && !s.hasHostEvent(scenario.HostSuspend, frames.Capture) {
 			s.frames.holes = append(s.frames.holes, frameHole{event.Track, newest.nextFrame, run.firstFrame, newest.index, run.lastIndex, event.Time})
@@ -83,7 +97,7 @@ func (s *session) addFrames(event *history.Event) {
 		return
 	}
 	if isLater && isSameGeneration || !newest.hasFrames() || media.GenerationOf(run.index) > media.GenerationOf(newest.index) {
-		track.newest, track.followsFiller = run, false
+		track.newest, track.fillerEnd = run, 0
 	}
 	track.add(run)
 }

@@ -97,6 +97,13 @@ func TestChunkSequence(t *testing.T) {
 	omitFrames := func(first, last uint64) func(*fixture) {
 		return func(f *fixture) { f.remove(selectChunks(first, last, video)) }
 	}
+	// fill replaces the frames from first to last with one chunk of filler.
+	fill := func(f *fixture, first, last uint64) {
+		f.remove(selectChunks(first+1, last, video))
+		f.change(selectChunks(first, first, video), func(event *history.Event) {
+			event.Frames, event.Samples, event.MediaStart, event.MediaEnd = history.Frames{}, nil, getFrameTime(first), getFrameTime(last+1)
+		})
+	}
 	wholePart := func(index uint64) history.Event {
 		return history.Event{
 			Kind: history.KindPart, Time: time.Duration(index)*partLength + arrivalAge, Track: video, Index: index, Hash: index + 1,
@@ -141,22 +148,42 @@ func TestChunkSequence(t *testing.T) {
 			f.signalGap(video, 50, 50, "ladder-step")
 		}), nil},
 		{"skipped frames with filler for the rest of their part", nil, withChunks(func(f *fixture) {
-			omitFrames(303, 305)(f)
-			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+			fill(f, 302, 305)
+		}), nil},
+		{"skipped frame before filler", nil, withChunks(func(f *fixture) {
+			omitFrames(302, 302)(f)
+			fill(f, 303, 305)
+		}), []Rule{RuleSkip}},
+		{"skipped frame after filler", nil, withChunks(func(f *fixture) {
+			omitFrames(306, 306)(f)
+			fill(f, 303, 305)
+		}), []Rule{RuleSkip}},
+		{"filler that continues in the next part", nil, withChunks(func(f *fixture) {
+			omitFrames(306, 306)(f)
+			f.change(selectChunks(307, 307, video), func(event *history.Event) {
+				event.MediaStart, event.MediaEnd = getFrameTime(306), getFrameTime(307)
+			})
+			fill(f, 303, 305)
 		}), nil},
 		{"skipped frames beyond the part that has filler", nil, withChunks(func(f *fixture) {
-			omitFrames(303, 320)(f)
-			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+			omitFrames(306, 320)(f)
+			fill(f, 302, 305)
 		}), []Rule{RuleSkip, RuleDelay}},
 		{"skipped frame long after filler", nil, withChunks(func(f *fixture) {
 			omitFrames(400, 400)(f)
-			f.change(selectChunks(302, 302, video), func(event *history.Event) { event.Frames, event.Samples = history.Frames{}, nil })
+			fill(f, 302, 302)
 		}), []Rule{RuleSkip}},
 		{"frames between the end of a show and the next join", nil, withChunks(func(f *fixture) {
 			omitFrames(300, 305)(f)
 			f.remove(selectEvents(history.KindPlayed, 48, 50))
 			f.add(history.Event{Kind: history.KindShowEnd, Time: getFrameTime(303) + chunkAge})
 		}), []Rule{RuleFalseEnd, RuleDelay}},
+		{"skipped frame just before the end of a show", nil, withChunks(func(f *fixture) {
+			omitFrames(297, 297)(f)
+			omitFrames(300, 305)(f)
+			f.remove(selectEvents(history.KindPlayed, 48, 50))
+			f.add(history.Event{Kind: history.KindShowEnd, Time: getFrameTime(303) + chunkAge})
+		}), []Rule{RuleSkip, RuleFalseEnd, RuleDelay}},
 		{"skipped frames with a signal for other parts", nil, withChunks(func(f *fixture) {
 			omitFrames(302, 305)(f)
 			f.signalGap(video, 47, 48, "ladder-step")

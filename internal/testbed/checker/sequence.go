@@ -262,8 +262,9 @@ func (s *session) checkGapCause(event *history.Event) (isExplained bool) {
 	case "ladder-step", "upstream", "expired", "catch-up":
 		isExplained = isPathImpaired || isHostImpaired || isViewerImpaired || s.path.followerUnhealthy.overlaps(from, event.Time)
 	case "host", "new_generation":
-		// A transcoder may lose its cores at any time.
-		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired || s.channel.Group.IsDerived(event.Track)
+		// The end of a derived rendition is a ladder step, for a viewer whose path may be too slow for the host's.
+		isLadderStep := event.Text == "host" && s.channel.Group.IsDerived(event.Track) && (isPathImpaired || isViewerImpaired)
+		isExplained = s.path.unhealthy.overlaps(from, event.Time) || isHostImpaired || isLadderStep
 	case "slow_reader", "viewer-outage":
 		isExplained = isPathImpaired || isViewerImpaired
 	default:

@@ -19,7 +19,7 @@ func (s *session) checkShowEnd(event *history.Event) {
 	if !isExplained {
 		s.checker.report(RuleFalseEnd, event, "the viewer was told that the show has ended, but the schedule has no absence of its host for %s", reconnectWindow)
 	}
-	s.resolveHoles(event, event.Time)
+	s.resolveHoles(event, event.Time+reorderTime) // No later part or signal can close a hole.
 	s.sequence, s.frames, s.hasJoined, s.staleAt = sequence{}, frameSequence{}, false, 0
 }
 

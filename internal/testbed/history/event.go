@@ -26,7 +26,8 @@ const (
 	// push entry also sets Hash.
 	KindListing
 	// KindPart is a part that arrived from Time to End: Node, Track, Index, Requested, Hash, Size,
-	// Flags, Frames and Samples.
+	// Flags, Frames and Samples. Without frames, and after such an event, MediaStart and MediaEnd
+	// are the range of the filler that it starts with.
 	KindPart
 	// KindGap is a signalled gap: Track, Index to LastIndex, Text (the cause) and Flags.
 	KindGap

@@ -126,13 +126,34 @@ func describeResponse(fragment []byte, channel *scenario.Channel, track media.Tr
 	return frames, samples
 }
 
+func selectStampReader(channel *scenario.Channel, track media.Track) (readStamp func([]byte) (synthetic.Stamp, bool), timescale uint32) {
+	if track == media.TrackAudio {
+		return synthetic.ReadAudioStamp, uint32(channel.Group.AudioSampleRate)
+	}
+	return synthetic.ReadVideoStamp, media.VideoTimescale
+}
+
+// findLeadingFiller returns the range on the timeline of the samples before the first host frame of fragment.
+func findLeadingFiller(fragment []byte, channel *scenario.Channel, track media.Track) (start, end time.Duration) {
+	readStamp, timescale := selectStampReader(channel, track)
+	hasHostFrame := false
+	_ = walkSamples(fragment, func(decodeTime, duration, _ int64, sample []byte) { // describeFrames reports the error.
+		if _, isStamped := readStamp(sample); isStamped || hasHostFrame {
+			hasHostFrame = true
+			return
+		}
+		if end == 0 {
+			start = media.TicksToDuration(decodeTime, timescale)
+		}
+		end = media.TicksToDuration(decodeTime+duration, timescale)
+	})
+	return start, end
+}
+
 // describeFrames reads the stamps in a part or a chunk of channel, and appends each host
 // frame to samples. It omits the frames whose middle is before the timeline position from.
 func describeFrames(samples []history.Sample, fragment []byte, channel *scenario.Channel, track media.Track, start time.Time, from time.Duration) (frames history.Frames, _ []history.Sample) {
-	readStamp, timescale := synthetic.ReadVideoStamp, uint32(media.VideoTimescale)
-	if track == media.TrackAudio {
-		readStamp, timescale = synthetic.ReadAudioStamp, uint32(channel.Group.AudioSampleRate)
-	}
+	readStamp, timescale := selectStampReader(channel, track)
 	err := walkSamples(fragment, func(decodeTime, duration, compositionOffset int64, sample []byte) {
 		stamp, isStamped := readStamp(sample)
 		switch {

@@ -56,6 +56,18 @@ func TestDescribeFrames(t *testing.T) {
 	assert.Zero(t, describe(fmp4.AppendFragment(nil, 1, 1, []media.Frame{{Duration: 3600, Data: []byte{0, 0, 0, 1, 5}}})))
 }
 
+func TestLeadingFillerEndsAtTheFirstHostFrame(t *testing.T) {
+	stamped, err := findBox(encodeFrames(t, "ch0", 7), "mdat")
+	require.NoError(t, err)
+	var frames []media.Frame
+	for index, data := range [][]byte{{5}, {5}, stamped, {5}} {
+		frames = append(frames, media.Frame{DecodeTime: 90000 + int64(index)*3600, Duration: 3600, Data: data})
+	}
+	start, end := findLeadingFiller(fmp4.AppendFragment(nil, 1, 1, frames), testChannel, media.TrackVideo0)
+	assert.Equal(t, time.Second, start)
+	assert.Equal(t, 1080*time.Millisecond, end)
+}
+
 func TestFrameHasOneSampleInEveryFragment(t *testing.T) {
 	describe := func(from time.Duration, indexes ...int) (history.Frames, []history.Sample) {
 		return describeFrames(nil, encodeFrames(t, "ch0", indexes...), testChannel, media.TrackVideo0, testStart, from)

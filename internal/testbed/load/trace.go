@@ -27,6 +27,8 @@ type sessionTrace struct {
 	encodedEntry []byte
 	// requested is the time of each track's latest LL-HLS request, or joined.
 	requested [media.TrackCount]time.Duration
+	// endsInFiller is true for the tracks whose latest part or chunk had no host frame.
+	endsInFiller [media.TrackCount]bool
 	// node is the serving edge. Probes read it.
 	node atomic.Int64
 }
@@ -51,6 +53,15 @@ func (t *sessionTrace) emit(event history.Event) {
 	t.event = event
 	t.event.Viewer, t.event.Channel = t.id, t.channel.Number
 	t.record(&t.event)
+}
+
+// emitMedia emits the event of a part or a chunk with the bytes fragment.
+func (t *sessionTrace) emitMedia(fragment []byte, event history.Event) {
+	if event.Frames.Count == 0 || t.endsInFiller[event.Track] {
+		event.MediaStart, event.MediaEnd = findLeadingFiller(fragment, t.channel, event.Track)
+	}
+	t.endsInFiller[event.Track] = event.Frames.Count == 0
+	t.emit(event)
 }
 
 func (t *sessionTrace) toOffset(at time.Time) time.Duration { return at.Sub(t.generator.start) }
@@ -96,7 +107,7 @@ func (t *sessionTrace) handlePlaylist(edgeURL string, track media.Track, text []
 func (t *sessionTrace) handlePart(part client.ViewerPart) {
 	var frames history.Frames
 	frames, t.samples = describeFrames(t.samples[:0], part.Data, t.channel, part.Track, t.generator.start, 0)
-	t.emit(history.Event{
+	t.emitMedia(part.Data, history.Event{
 		Kind: history.KindPart, Node: t.generator.findNode(part.EdgeURL), Track: part.Track, Index: part.Index,
 		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), End: t.toOffset(part.Finished), Flags: history.FlagFallback.If(part.Fallback),
 		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: frames, Samples: t.samples,
@@ -109,7 +120,7 @@ func (t *sessionTrace) handleChunk(chunk client.ViewerChunk) {
 		frames := event
 		frames.Frames, t.samples = describeFrames(t.samples[:0], chunk.Data, t.channel, chunk.Track, t.generator.start, chunk.OverlapEnd)
 		frames.Kind, frames.End, frames.Size, frames.Samples = history.KindChunk, t.toOffset(chunk.Finished), len(chunk.Data), t.samples
-		t.emit(frames)
+		t.emitMedia(chunk.Data, frames)
 	}
 	if event.Kind = history.KindPartEnd; chunk.EndsPart {
 		t.emit(event)
