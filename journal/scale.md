@@ -193,7 +193,7 @@ The second full run, in docs/scale.md, has the changes, half the payload, and ra
 ### Method
 
 - Virtual machines with 8 vCPUs of AMD EPYC and 32 GB: 205 with one edge node and its viewers, 23 with one regional node, and 6 with the hosts. Controllers and the registry ran on regional machines. Their hosts withheld up to half of some machines' time. Clocks were aligned first.
-- Traffic between machines went through tunnels with an MTU of 60,000 bytes, with the round trips of [sobel-239.yaml](../scenarios/topologies/sobel-239.yaml) between regions and 20 ms inside one.
+- Traffic between machines went through tunnels with an MTU of 60,000 bytes, with the round trips of [sobel-reduced.yaml](../scenarios/topologies/sobel-reduced.yaml) between regions and 20 ms inside one.
 - Video was 40, 36 and 33 kbit/s, against 2,500, 1,200 and 500, and **audio was half** of its 64 kbit/s. Frame rates and part rates were real. Hosts sent every 50 ms. With twice that payload, a tenth of the edge machines saturated in an earlier run.
 - Every viewer had real connections and was checked: 90% on the push stream with one response (`push-single`), and 10% on LL-HLS. Their last mile was loopback, until they failed over. Viewers of a rare channel used its owner in the site.
 - The cap applied to the links' datagrams, with a queue of 200 ms on each machine of the region: 90% of it for the regional machines and 10% for the edges. Sites were frozen with SIGSTOP.

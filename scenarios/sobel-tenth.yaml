@@ -1,4 +1,4 @@
-# sobel-reduced.yaml with a tenth of the viewers and all channels, for 45 machines (docs/scale.md).
+# sobel-reduced.yaml with a tenth of the viewers and all channels, for 47 machines (docs/scale.md).
 # 137 s   the lost replicas are replaced and repaired
 seed: 1
 warmup: 12s

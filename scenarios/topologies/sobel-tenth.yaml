@@ -1,6 +1,6 @@
-# sobel-239.yaml for a tenth of the viewers, with as many on each edge machine. New York
+# sobel-reduced.yaml for a tenth of the viewers, with as many on each edge machine. New York
 # has a site's full size. As there, Osaka has twice the machines for its audience, and
-# the rest of its region has six times that audience.
+# the rest of its region has seven times that audience.
 regions:
   - {name: washington, nodes: 4, controllers: 1}
   - {name: dallas, nodes: 4, controllers: 1}
@@ -25,9 +25,9 @@ round_trips:
   - {from: tokyo, to: sao-paulo, ms: 284}
   - {from: sydney, to: sao-paulo, ms: 328}
 sites:
-  - {name: new-york, region: washington, nodes: 5, viewer_share: 5, round_trip_ms: 8}
+  - {name: new-york, region: washington, nodes: 6, viewer_share: 6, round_trip_ms: 8}
   - {name: london, region: frankfurt, nodes: 4, viewer_share: 4, round_trip_ms: 8}
   - {name: osaka, region: tokyo, nodes: 2, viewer_share: 1, round_trip_ms: 8}
-  - {name: seoul, region: tokyo, nodes: 3, viewer_share: 3, round_trip_ms: 28}
+  - {name: seoul, region: tokyo, nodes: 4, viewer_share: 4, round_trip_ms: 28}
   - {name: sapporo, region: tokyo, nodes: 3, viewer_share: 3, round_trip_ms: 14}
   - {name: rio, region: sao-paulo, nodes: 4, viewer_share: 4, round_trip_ms: 8}

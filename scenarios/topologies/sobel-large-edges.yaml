@@ -1,0 +1,65 @@
+# sobel.yaml with each site as one node of 128 cores, and fewer regional nodes, so that a simulation fits in memory.
+regions:
+  - {name: washington, nodes: 8}
+  - {name: dallas, nodes: 8}
+  - {name: frankfurt, nodes: 8}
+  - {name: tokyo, nodes: 8}
+  - {name: sao-paulo, nodes: 8}
+  - {name: sydney, nodes: 8}
+round_trips:
+  - {from: washington, to: dallas, ms: 31}
+  - {from: washington, to: frankfurt, ms: 91}
+  - {from: washington, to: tokyo, ms: 164}
+  - {from: washington, to: sydney, ms: 214}
+  - {from: washington, to: sao-paulo, ms: 118}
+  - {from: dallas, to: frankfurt, ms: 123}
+  - {from: dallas, to: tokyo, ms: 143}
+  - {from: dallas, to: sydney, ms: 186}
+  - {from: dallas, to: sao-paulo, ms: 146}
+  - {from: frankfurt, to: tokyo, ms: 233}
+  - {from: frankfurt, to: sydney, ms: 250}
+  - {from: frankfurt, to: sao-paulo, ms: 198}
+  - {from: tokyo, to: sydney, ms: 115}
+  - {from: tokyo, to: sao-paulo, ms: 284}
+  - {from: sydney, to: sao-paulo, ms: 328}
+sites:
+  - {name: new-york, region: washington, cpu_cores: 128, round_trip_ms: 8}
+  - {name: miami, region: washington, cpu_cores: 128, round_trip_ms: 28}
+  - {name: boston, region: washington, cpu_cores: 128, round_trip_ms: 14}
+  - {name: atlanta, region: washington, cpu_cores: 128, round_trip_ms: 18}
+  - {name: toronto, region: washington, cpu_cores: 128, round_trip_ms: 20}
+  - {name: montreal, region: washington, cpu_cores: 128, round_trip_ms: 24}
+  - {name: charlotte, region: washington, cpu_cores: 128, round_trip_ms: 12}
+  - {name: detroit, region: washington, cpu_cores: 128, round_trip_ms: 22}
+  - {name: chicago, region: dallas, cpu_cores: 128, round_trip_ms: 8}
+  - {name: los-angeles, region: dallas, cpu_cores: 128, round_trip_ms: 28}
+  - {name: seattle, region: dallas, cpu_cores: 128, round_trip_ms: 14}
+  - {name: denver, region: dallas, cpu_cores: 128, round_trip_ms: 18}
+  - {name: san-jose, region: dallas, cpu_cores: 128, round_trip_ms: 20}
+  - {name: houston, region: dallas, cpu_cores: 128, round_trip_ms: 24}
+  - {name: mexico-city, region: dallas, cpu_cores: 128, round_trip_ms: 12}
+  - {name: london, region: frankfurt, cpu_cores: 128, round_trip_ms: 8}
+  - {name: madrid, region: frankfurt, cpu_cores: 128, round_trip_ms: 28}
+  - {name: paris, region: frankfurt, cpu_cores: 128, round_trip_ms: 14}
+  - {name: amsterdam, region: frankfurt, cpu_cores: 128, round_trip_ms: 18}
+  - {name: milan, region: frankfurt, cpu_cores: 128, round_trip_ms: 20}
+  - {name: warsaw, region: frankfurt, cpu_cores: 128, round_trip_ms: 24}
+  - {name: stockholm, region: frankfurt, cpu_cores: 128, round_trip_ms: 12}
+  - {name: vienna, region: frankfurt, cpu_cores: 128, round_trip_ms: 22}
+  - {name: osaka, region: tokyo, cpu_cores: 128, round_trip_ms: 8}
+  - {name: seoul, region: tokyo, cpu_cores: 128, round_trip_ms: 28}
+  - {name: sapporo, region: tokyo, cpu_cores: 128, round_trip_ms: 14}
+  - {name: fukuoka, region: tokyo, cpu_cores: 128, round_trip_ms: 18}
+  - {name: taipei, region: tokyo, cpu_cores: 128, round_trip_ms: 20}
+  - {name: nagoya, region: tokyo, cpu_cores: 128, round_trip_ms: 24}
+  - {name: busan, region: tokyo, cpu_cores: 128, round_trip_ms: 12}
+  - {name: rio, region: sao-paulo, cpu_cores: 128, round_trip_ms: 8}
+  - {name: buenos-aires, region: sao-paulo, cpu_cores: 128, round_trip_ms: 28}
+  - {name: brasilia, region: sao-paulo, cpu_cores: 128, round_trip_ms: 14}
+  - {name: porto-alegre, region: sao-paulo, cpu_cores: 128, round_trip_ms: 18}
+  - {name: montevideo, region: sao-paulo, cpu_cores: 128, round_trip_ms: 20}
+  - {name: melbourne, region: sydney, cpu_cores: 128, round_trip_ms: 8}
+  - {name: auckland, region: sydney, cpu_cores: 128, round_trip_ms: 28}
+  - {name: brisbane, region: sydney, cpu_cores: 128, round_trip_ms: 14}
+  - {name: adelaide, region: sydney, cpu_cores: 128, round_trip_ms: 18}
+  - {name: canberra, region: sydney, cpu_cores: 128, round_trip_ms: 20}
