@@ -28,4 +28,4 @@ Leading frames are now removed from every part, not only the first. A seek resta
 |---|---|
 | Remove the stale commands from every GOP | Not built. It changes the reference lists of an uninterrupted decoder, and leaves the freeze |
 | Start filler at the highest presentation time | Not built. The preroll and the B-frames after it have the same fault |
-| Present no frame of a GOP before a frame of the previous one (`presentation-order.ts`) | Chosen. With filler forced once or twice a second, 0 of 96 joins had the error, against 6 of 64. LL-HLS with 7 B-frames showed 412 pictures, against 269 |
+| Present no frame of a GOP before a frame of the previous one (`presentation-order.ts`) | Chosen. With filler forced once or twice a second, 0 of 96 joins had the error, against 6 of 64. None of 495 ordinary joins had it. LL-HLS with 7 B-frames showed 412 pictures, against 269 |
