@@ -64,6 +64,8 @@ func TestAccessIsWithdrawnWhileAnEdgeIsCutOff(t *testing.T) {
 	api := newAPIClient(t, startCluster(t, launcher.Options{})).viaNode("east-controller-0")
 	startHost(t, api.Cluster, createChannel(t, api.Cluster, "shop", "east"), useLowBitrates)
 	edgeURL := api.InSite("west-1")[0].HTTPURL
+	// A push request with a position ends at once if no show is live.
+	waitForPlaylist(t, edgeURL+"/live/shop/audio/playlist.m3u8")
 	signToken := func(subject string) string {
 		return api.callObject(201, "POST /v1/channels/shop/playback-tokens", `{"subject":"`+subject+`"}`)["token"].(string)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,17 +27,27 @@ func runForReport(t *testing.T, arguments ...string) bench.Report {
 	var report bench.Report
 	require.NoError(t, json.Unmarshal(content, &report))
 	require.Equal(t, report.Passed, runError == nil)
+	require.Equal(t, len(report.InvalidReasons) == 0, report.Valid)
 	return report
+}
+
+// listInvalidReasons omits the lag of the load generator, which is a measure of the machine, unless -measure is set.
+func listInvalidReasons(report bench.Report) []string {
+	return slices.DeleteFunc(slices.Clone(report.InvalidReasons), func(reason string) bool {
+		return !*measure && strings.HasPrefix(reason, "the generator lagged: ")
+	})
 }
 
 func TestSmokeScenarioPassesAndItsHistoryGivesTheSameReport(t *testing.T) {
 	history := filepath.Join(t.TempDir(), "history")
 	report := runForReport(t, "bench", "../scenarios/smoke.yaml", "--history", history, "--processes", "1")
-	require.True(t, report.Valid)
-	require.True(t, report.Passed)
+	require.Empty(t, listInvalidReasons(report))
+	require.Empty(t, report.Failures)
+	require.Empty(t, report.ViolationsByRule)
+	require.Equal(t, len(report.InvalidReasons) == 0, report.Passed)
 	assert.Equal(t, map[string]int64{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0}, report.Violations)
 	assert.Equal(t, report, runForReport(t, "check", history, history+".1"))
-	assert.False(t, runForReport(t, "check", history).Valid, "the hosts are missing")
+	assert.NotEmpty(t, listInvalidReasons(runForReport(t, "check", history)), "the hosts are missing")
 }
 
 // The origin repeats pictures for the first 6 s of the suspension, and only the rest is audio-only.

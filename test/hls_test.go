@@ -32,8 +32,10 @@ func TestFFmpegKeepsAudioWhileVideoIsLost(t *testing.T) {
 		options.IsSuspended = func(track media.Track) bool { return track.IsVideo() && isVideoLost.Load() }
 	})
 
+	playlistURL := running.InSite("west-1")[0].HTTPURL + "/live/ch0/index.m3u8"
+	waitForPlaylist(t, playlistURL)
 	player := exec.CommandContext(ctx, ffmpeg, "-nostdin", "-nostats", "-loglevel", "level+info", "-copyts",
-		"-i", running.InSite("west-1")[0].HTTPURL+"/live/ch0/index.m3u8", "-map", "0:v:0", "-map", "0:a:0", "-vf", "showinfo", "-af", "ashowinfo", "-f", "null", "-")
+		"-i", playlistURL, "-map", "0:v:0", "-map", "0:a:0", "-vf", "showinfo", "-af", "ashowinfo", "-f", "null", "-")
 	log, err := player.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, player.Start())
