@@ -88,12 +88,14 @@ func TestSellerGoesLiveFromThePage(t *testing.T) {
 func TestSellerSurvivesTheLossOfTheOriginsSite(t *testing.T) {
 	show := startSellerShow(t, map[string]any{}, nil)
 	time.Sleep(chooseLength(2*time.Second, 10*time.Second))
-	require.Equal(t, show.channel.SocketURLs[0], show.host.readStats().OriginURL)
+	// The origin starts in region east, and may have moved after a pause of the machine.
+	originURL := show.host.readStats().OriginURL
+	index := slices.Index(show.channel.SocketURLs, originURL)
+	require.GreaterOrEqual(t, index, 0, "index of the origin %s in %v", originURL, show.channel.SocketURLs)
+	site, _, _ := strings.Cut(show.channel.Replicas[index], "-")
 	killedAt := time.Now()
-	for _, node := range show.running.InSite("east") {
-		require.NoError(t, show.running.Kill(t.Context(), node.Name))
-	}
-	show.host.waitForCondition(fmt.Sprintf("![undefined, %q].includes(getBroadcastStats().originUrl)", show.channel.SocketURLs[0]))
+	killSite(t, show.running, site)
+	show.host.waitForCondition(fmt.Sprintf("![undefined, %q].includes(getBroadcastStats().originUrl)", originURL))
 	show.viewer.waitForVideo(time.Now().Add(3*time.Second), 30)
 	recording := show.viewer.readRecording(killedAt)
 	freeze, _ := recording.findLongestFreeze()
