@@ -59,6 +59,10 @@ func (a *pictureAssembler) addPacket(packet arrival, write func(picture)) (err e
 	} else {
 		err = a.discardPicture(err)
 	}
+	// Packets that are lost before a track's first one leave no gap in the sequence numbers.
+	if a.payloadSize == 0 && continuesUnit(packet.Payload) {
+		err = errors.Join(err, a.discardPicture(errPacketLoss))
+	}
 	a.open.timestamp, a.open.arrivedAt = packet.Timestamp, packet.arrivedAt
 	if a.payloadSize += len(packet.Payload); a.payloadSize > publish.MaxVideoFrameSize {
 		err = a.discardPicture(fmt.Errorf("a frame exceeds the limit of %d bytes", publish.MaxVideoFrameSize))
@@ -115,6 +119,12 @@ func startsKeyframe(payload []byte) bool {
 		payload = payload[aggregationHeaderSize:]
 	}
 	return bitstream.GetUnitType(payload) == h264.NALUTypeSPS
+}
+
+// continuesUnit reports whether an RTP payload is a fragment of a NAL unit other than its first (RFC 6184, 5.8).
+func continuesUnit(payload []byte) bool {
+	const startBit = 0x80
+	return bitstream.GetUnitType(payload) == h264.NALUTypeFUA && len(payload) > 1 && payload[1]&startBit == 0
 }
 
 // hasKeyframe also accepts an SPS without an IDR picture, which precedes the recovery point of an intra refresh.

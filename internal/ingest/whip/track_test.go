@@ -74,6 +74,25 @@ func TestOnlyWholeDecodablePicturesPassLossReorderingAndRepeats(t *testing.T) {
 	})
 }
 
+// The packets that precede a track's first one leave no gap in the sequence numbers.
+func TestTrackThatStartsInsideAKeyframeWaitsForTheNext(t *testing.T) {
+	const keyframeInterval = 3
+	var assembler pictureAssembler
+	var payloader codecs.H264Payloader
+	var timestamps []uint32
+	for index := range keyframeInterval + 2 {
+		payloads := payloader.Payload(1200, encodeTestPicture(index, keyframeInterval, 2000))
+		if index == 0 {
+			payloads = payloads[len(payloads)-1:]
+		}
+		for position, payload := range payloads {
+			packet := &rtp.Packet{Header: rtp.Header{Timestamp: uint32(index + 1), Marker: position == len(payloads)-1}, Payload: payload}
+			require.NoError(t, assembler.addPacket(arrival{Packet: packet}, func(completed picture) { timestamps = append(timestamps, completed.timestamp) }))
+		}
+	}
+	require.Equal(t, []uint32{keyframeInterval + 1, keyframeInterval + 2}, timestamps)
+}
+
 func TestKeyframeIsRequestedOnlyFromAHostThatSendsTooFew(t *testing.T) {
 	for keyframeInterval, expectedCount := range map[int]int{30: 0, 60: 0, 250: 6} {
 		var assembler pictureAssembler
