@@ -69,6 +69,7 @@ func measureWorstPSNR(t *testing.T, source, derived []byte, from time.Duration) 
 	return worst
 }
 
+// The cases run in turn, because a transcoder has the lowest CPU priority and others would starve it.
 func TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource(t *testing.T) {
 	const size = "-s 320x180 "
 	bFrames := size + "-tune psnr -preset veryfast -x264-params b-adapt=0:bframes=3"
@@ -84,7 +85,6 @@ func TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource(t *testing
 	} {
 		for _, isUrgent := range []bool{false, true} {
 			t.Run(name+" urgent="+strconv.FormatBool(isUrgent), func(t *testing.T) {
-				t.Parallel()
 				source := encodeClip(t, options[0])
 				if len(options) > 1 {
 					source = source.append(encodeClip(t, options[1]))
