@@ -78,7 +78,7 @@ type PublisherOptions struct {
 	// delayed. Callbacks are serialised and must not block. They may call
 	// WriteFrame, but not Close, Finish or Flush.
 	OnAcknowledgement func(Acknowledgement)
-	// OnOrigin reports the URL of each origin to which the publisher starts sending.
+	// OnOrigin reports the URL of each origin that the publisher selects.
 	OnOrigin func(url string)
 	// OnTargetBitrate reports the origin's advice for all tracks together, in bit/s. An encoder
 	// that stays below it keeps its video live on a slow uplink. It can exceed the encoder's own setting.
@@ -145,6 +145,9 @@ type Publisher struct {
 	flushTimer, advanceTimer *time.Timer
 	isAdvanceScheduled       bool
 	clock                    clockEstimator
+	// isIdle is true until the first Start, which replaces the channel's host and therefore
+	// waits for isStartRequested. The first frame sets that, and so does a Finish that ends the show.
+	isIdle, isStartRequested bool
 	// session is zero until the first clock sample.
 	session        uint64
 	finish         *publish.Finish
@@ -174,6 +177,7 @@ type Publisher struct {
 }
 
 // NewPublisher starts connecting and returns at once. The caller must call Finish or Close.
+// The publisher replaces the channel's host with its first frame, unless a configuration is invalid.
 func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if err := cluster.ValidateName("channel", options.Channel); err != nil {
 		return nil, err
@@ -195,7 +199,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{Control: bbr.Select}).DialContext
 	}
-	p := &Publisher{options: options, startTime: time.Now(), drained: make(chan struct{}), hasDiscards: make(chan struct{}, 1)}
+	p := &Publisher{options: options, startTime: time.Now(), isIdle: true, drained: make(chan struct{}), hasDiscards: make(chan struct{}, 1)}
 	p.originHeardAt = p.startTime.Add(firstOriginDelay)
 	p.backlog.maxBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
@@ -264,6 +268,7 @@ func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig) err
 	if p.releaseFrames(time.Since(p.startTime)); p.backlog.heldBytes > p.backlog.maxBytes/maxHeldFraction {
 		p.releaseAllFrames()
 	}
+	p.requestStart()
 	return nil
 }
 
@@ -340,7 +345,9 @@ func (p *Publisher) Finish(ctx context.Context, endShow bool) error {
 	defer p.Close()
 	p.mutex.Lock()
 	p.finish = &publish.Finish{EndShow: endShow}
-	p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.isEmpty()
+	if p.isFinishEchoed = p.isFinishEchoed || !endShow && p.backlog.isEmpty(); endShow {
+		p.requestStart()
+	}
 	p.startDrain()
 	p.mutex.Unlock()
 	return p.waitForDrain(ctx, p.drained)

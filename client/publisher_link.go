@@ -184,7 +184,7 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 		connection := link.connection
 		buffer = append(buffer[:0], connection.queues[lane]...)
 		connection.queues[lane] = connection.queues[lane][:0]
-		if link == p.active {
+		if link == p.active && !p.isIdle {
 			buffer = p.appendMedia(buffer, link, lane)
 		}
 		p.mutex.Unlock()

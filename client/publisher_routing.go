@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
@@ -172,9 +173,42 @@ func (p *Publisher) selectOrigin() {
 	if origin == p.active && origin.startedTerm == origin.route.Term {
 		return
 	}
-	isUplinkSlow := p.observeOriginChange(time.Now())
-	p.resetTakeover(time.Now())
 	p.active, origin.startedTerm, p.originHeardAt = origin, origin.route.Term, time.Now()
+	if !p.isIdle {
+		p.sendStart()
+	} else if p.isStartRequested {
+		p.sendFirstStart()
+	}
+	if p.options.OnOrigin != nil {
+		p.workers.Go(func() { p.runCallback(func() { p.options.OnOrigin(origin.url) }) })
+	}
+}
+
+// requestStart marks that the session has something to send.
+func (p *Publisher) requestStart() {
+	if p.isStartRequested = true; p.isIdle && p.active != nil {
+		p.sendFirstStart()
+	}
+}
+
+// sendFirstStart stops p instead if the origin would refuse a configuration.
+func (p *Publisher) sendFirstStart() {
+	for _, config := range p.intake.configs {
+		if config == nil || len(config.Data) == 0 {
+			continue
+		} else if err := timeline.ValidateConfig(*config); err != nil {
+			p.cancel(publish.Refusal{Code: publish.CodeInvalidMedia, Reason: err.Error()})
+			return
+		}
+	}
+	p.isIdle = false
+	p.sendStart()
+}
+
+// sendStart begins or resumes the session at p.active.
+func (p *Publisher) sendStart() {
+	origin, isUplinkSlow := p.active, p.observeOriginChange(time.Now())
+	p.resetTakeover(time.Now())
 	p.backlog.requireKeyframes()
 	p.queueDiscards(p.backlog.discardUndecodable(nil))
 	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version, IsOnNode: p.options.IsOnNode}
@@ -194,9 +228,6 @@ func (p *Publisher) selectOrigin() {
 	}
 	origin.enqueue(publish.LaneControl, start)
 	origin.enqueue(publish.LaneVideo, start)
-	if p.options.OnOrigin != nil {
-		p.workers.Go(func() { p.runCallback(func() { p.options.OnOrigin(origin.url) }) })
-	}
 }
 
 // checkGeneration stops p if every replica stays in an earlier generation, and one of them is its origin.

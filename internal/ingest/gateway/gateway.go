@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,31 +40,31 @@ type Gateway struct {
 
 // ServeSource relays one encoder until it leaves, is refused, or ctx ends. It then
 // closes connection, and waits until the frames are saved or have expired. Authorize must check the stream key.
-// The encoder replaces the channel's host only with its first packet, since its request may be unusable or abandoned.
+// The encoder replaces the channel's host only with its first usable frame, since it may be refused or leave before that.
 func (g *Gateway) ServeSource(ctx context.Context, request source.Request, connection source.Connection) {
-	started := &startedConnection{Connection: connection}
-	g.serveSource(ctx, request, started, started.start, func() {})
+	g.serveSource(ctx, request, connection, false, func() {})
 }
 
-// serveSource calls prepare before the encoder replaces the channel's host.
-func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, prepare func(context.Context) error, markAuthenticated func()) {
-	logger := g.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress)
+// serveSource is ServeSource. If isRTMP is true, the request names no codecs, and the encoder shows a refusal of its key only before Accept.
+func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, isRTMP bool, markAuthenticated func()) {
+	logger, id := g.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress), streamID{request.Channel, request.StreamKey}
 	var lease *publisherLease
 	options, err := g.Authorize(ctx, request)
-	if err == nil {
-		err = prepare(ctx)
-	}
-	if err == nil {
-		if lease = g.publishers.acquireLease(ctx, streamID{request.Channel, request.StreamKey}); lease.publisher == nil {
-			err = g.startPublisher(lease, options)
+	if err == nil && isRTMP {
+		// Beside the encoder only the cluster knows the key. A publisher without frames replaces no host.
+		if lease = g.publishers.acquireFreeLease(ctx, id); lease != nil {
+			err = g.ensurePublisher(lease, options)
 		}
 	}
 	if err == nil {
 		markAuthenticated()
+		err = connection.Accept()
+	}
+	if err == nil {
 		logger = logger.With("channel", request.Channel)
 		logger.Info("encoder connected")
-		defectCounts := map[Defect]int{}
-		stream := newStream(lease.publisher, func(defect Defect, cause error) {
+		defectCounts, writer := map[Defect]int{}, &deferredWriter{}
+		stream := newStream(writer, func(defect Defect, cause error) {
 			if defectCounts[defect]++; defectCounts[defect] == 1 {
 				logger.Warn("the encoder's stream has a defect; further ones of its kind are only counted", "defect", defect, "error", cause)
 			}
@@ -72,9 +73,27 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 			}
 		})
 		stream.isByteStream = request.IsByteStream
-		monitor := &saveMonitor{getStats: lease.publisher.Stats, logger: logger, refusesUnsavedMedia: g.RefusesUnsavedMedia}
-		err = relayPackets(lease.ctx, connection, stream, monitor)
-		_ = stream.flush() // Its error is that of the publisher, or repeats err.
+		probeContext := ctx
+		if lease != nil {
+			probeContext = lease.ctx
+		}
+		err = relayPackets(probeContext, connection, stream, func() (bool, error) {
+			return writer.isFull() || writer.hasFrames && (!isRTMP || stream.hasShownCodecs()), nil
+		})
+		hasLeft := isDisconnect(err) || errors.Is(err, client.ErrReplaced)
+		if hasLeft {
+			_ = stream.flush() // The frames before an error are still saved.
+		}
+		if err == nil || hasLeft && writer.hasFrames {
+			if lease == nil {
+				lease = g.publishers.acquireLease(ctx, id)
+			}
+			if startError := g.ensurePublisher(lease, options); startError != nil {
+				err = startError
+			} else if err = cmp.Or(writer.attach(lease.publisher), err); err == nil {
+				err = g.relayToPublisher(lease, connection, stream, logger)
+			}
+		}
 		logger = logger.With("defects", defectCounts)
 	}
 	var drain sync.WaitGroup
@@ -82,7 +101,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 	if lease != nil {
 		drain.Go(func() { g.publishers.releaseLease(lease, logger) })
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(net.Error)) {
+	if isDisconnect(err) {
 		logger.Info("encoder disconnected", "cause", err)
 		connection.Close(nil)
 		return
@@ -94,7 +113,15 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 	connection.Close(err)
 }
 
-func (g *Gateway) startPublisher(lease *publisherLease, options client.PublisherOptions) error {
+func isDisconnect(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(net.Error))
+}
+
+// ensurePublisher starts a publisher unless lease has one.
+func (g *Gateway) ensurePublisher(lease *publisherLease, options client.PublisherOptions) error {
+	if lease.publisher != nil {
+		return nil
+	}
 	options.URLs = slices.Concat(options.URLs, g.publishers.listLearnedURLs())
 	waitContext, stopWaiting := context.WithTimeout(lease.ctx, originTimeout)
 	defer stopWaiting()
@@ -116,15 +143,31 @@ func (g *Gateway) startPublisher(lease *publisherLease, options client.Publisher
 	return publisher.Err()
 }
 
-// relayPackets returns client.ErrReplaced if that is the cause of the end of ctx.
-func relayPackets(ctx context.Context, connection source.Connection, stream *stream, monitor *saveMonitor) (err error) {
+// relayToPublisher runs until the encoder leaves, is refused or is replaced.
+func (g *Gateway) relayToPublisher(lease *publisherLease, connection source.Connection, stream *stream, logger *slog.Logger) error {
+	monitor := &saveMonitor{getStats: lease.publisher.Stats, logger: logger, refusesUnsavedMedia: g.RefusesUnsavedMedia}
+	var checkedAt time.Time
+	err := relayPackets(lease.ctx, connection, stream, func() (_ bool, err error) {
+		if now := time.Now(); now.Sub(checkedAt) > time.Second {
+			checkedAt, err = now, monitor.checkSaves(now)
+		}
+		return false, err
+	})
+	_ = stream.flush() // Its error is that of the publisher, or repeats err.
+	return err
+}
+
+// relayPackets calls checkProgress after each packet, until that is done or fails.
+// It returns client.ErrReplaced if that is the cause of the end of ctx.
+func relayPackets(ctx context.Context, connection source.Connection, stream *stream, checkProgress func() (isDone bool, err error)) (err error) {
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		connection.Interrupt()
 		close(interrupted)
 	})
 	defer func() {
-		if stop() {
+		// If checkProgress is done, the next call reads the packets that have arrived.
+		if stop() || err == nil {
 			return
 		}
 		if <-interrupted; errors.Is(context.Cause(ctx), client.ErrReplaced) {
@@ -133,8 +176,7 @@ func relayPackets(ctx context.Context, connection source.Connection, stream *str
 			err = net.ErrClosed
 		}
 	}()
-	err = connection.Accept()
-	for checkedAt := (time.Time{}); err == nil; {
+	for isDone := false; err == nil && !isDone; {
 		var packet source.Packet
 		if packet, err = connection.ReadPacket(); err == nil && len(packet.Data) > 0 {
 			err = stream.writePacket(packet)
@@ -144,8 +186,8 @@ func relayPackets(ctx context.Context, connection source.Connection, stream *str
 		if pinger, canPing := connection.(source.Pinger); canPing && stream.output.estimator.TakePingRequest() {
 			pinger.Ping()
 		}
-		if now := time.Now(); err == nil && now.Sub(checkedAt) > time.Second {
-			checkedAt, err = now, monitor.checkSaves(now)
+		if err == nil {
+			isDone, err = checkProgress()
 		}
 	}
 	return err

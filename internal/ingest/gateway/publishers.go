@@ -30,6 +30,8 @@ type publisherLease struct {
 	replace context.CancelCauseFunc
 	// publisher is nil if the connection must start one. publisherTable.mutex guards writes.
 	publisher *client.Publisher
+	// isReleased is true once the connection has ended. publisherTable.mutex guards it.
+	isReleased bool
 	// handover passes the publisher, or nil, to the next lease.
 	handover chan *client.Publisher
 }
@@ -44,13 +46,26 @@ type publisherTable struct {
 
 // acquireLease replaces the stream's current connection, and takes its publisher if that still has a backlog.
 func (t *publisherTable) acquireLease(ctx context.Context, id streamID) *publisherLease {
+	return t.takeLease(ctx, id, true)
+}
+
+// acquireFreeLease is acquireLease, but returns nil if the stream has a connection.
+func (t *publisherTable) acquireFreeLease(ctx context.Context, id streamID) *publisherLease {
+	return t.takeLease(ctx, id, false)
+}
+
+func (t *publisherTable) takeLease(ctx context.Context, id streamID, replacesConnection bool) *publisherLease {
+	t.mutex.Lock()
+	previous := t.leases[id]
+	if previous != nil && !previous.isReleased && !replacesConnection {
+		t.mutex.Unlock()
+		return nil
+	}
 	lease := &publisherLease{id: id, handover: make(chan *client.Publisher, 1)}
 	lease.ctx, lease.replace = context.WithCancelCause(ctx)
-	t.mutex.Lock()
 	if t.leases == nil {
 		t.leases = map[streamID]*publisherLease{}
 	}
-	previous := t.leases[id]
 	t.leases[id] = lease
 	t.mutex.Unlock()
 	if previous != nil {
@@ -70,6 +85,9 @@ func (t *publisherTable) setPublisher(lease *publisherLease, publisher *client.P
 // It leaves the show open, because an encoder does not tell the end of a show from a reconnect.
 func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger) {
 	defer lease.replace(nil)
+	t.mutex.Lock()
+	lease.isReleased = true
+	t.mutex.Unlock()
 	publisher := lease.publisher
 	var err error
 	if publisher != nil {

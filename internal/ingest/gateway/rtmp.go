@@ -34,8 +34,7 @@ func (g *Gateway) ServeConn(ctx context.Context, conn net.Conn, markAuthenticate
 	if _, isEncrypted := conn.(*tls.Conn); g.FindReconnectURL != nil {
 		encoder.findReconnectURL = func() string { return g.FindReconnectURL(request.Channel, isEncrypted) }
 	}
-	// An RTMP encoder shows a refusal of its key only before Accept, and beside the encoder only the origin knows the key.
-	g.serveSource(ctx, request, encoder, func(context.Context) error { return nil }, markAuthenticated)
+	g.serveSource(ctx, request, encoder, true, markAuthenticated)
 }
 
 // rtmpSource is the source.Connection of an RTMP encoder.

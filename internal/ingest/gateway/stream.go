@@ -21,6 +21,8 @@ const (
 	maxUnusableDuration = 10 * time.Second
 	// maxSliceDistance is how far other tracks may advance between two slices of one picture.
 	maxSliceDistance = 100 * time.Millisecond
+	// maxInterleaveDelay is how long after one track's first frame a muxer is expected to send the other's.
+	maxInterleaveDelay = 250 * time.Millisecond
 )
 
 // stream converts one encoder's packets to well-formed frames with continuous times.
@@ -30,9 +32,9 @@ type stream struct {
 	onDefect func(Defect, error)
 	// isByteStream is that of source.Request.
 	isByteStream bool
-	// now is when the current packet arrived.
-	now   time.Time
-	audio audioTrack
+	// now is when the current packet arrived, and rankedAt when the first that is no configuration did.
+	now, rankedAt time.Time
+	audio         audioTrack
 	// renditions are in the order of their source numbers once isRanked is true.
 	renditions []*rendition
 	isRanked   bool
@@ -89,6 +91,12 @@ func (s *stream) report(streak *lossStreak, defect Defect, cause error) {
 	case s.now.Sub(streak.startedAt) > maxUnusableDuration:
 		s.refusal = fmt.Errorf("a track has had no usable frame for %s: %w", maxUnusableDuration, streak.cause)
 	}
+}
+
+// hasShownCodecs reports whether audio and video are both accepted, or the encoder seems to send only one. It requires a written frame.
+func (s *stream) hasShownCodecs() bool {
+	hasVideo := slices.ContainsFunc(s.renditions, func(video *rendition) bool { return video.declared != nil })
+	return hasVideo && s.audio.declared.SampleRate != 0 || max(s.output.lead, s.now.Sub(s.rankedAt)) >= maxInterleaveDelay
 }
 
 // dropMessage takes a message that has no packet. It returns an error if the encoder must be refused.
@@ -183,7 +191,7 @@ func compareRenditions(a, b *rendition) int {
 
 // rankRenditions numbers the video tracks that are declared before the first frame.
 func (s *stream) rankRenditions() (err error) {
-	s.isRanked = true
+	s.isRanked, s.rankedAt = true, s.now
 	slices.SortFunc(s.renditions, compareRenditions)
 	for rank := range s.renditions {
 		err = cmp.Or(err, s.writePictures(rank))
