@@ -18,6 +18,8 @@ const (
 	maxLiveLateness = time.Second
 	// closingHoldDuration is the length of an entry that only ends a show, carries backlog records or precedes a jump.
 	closingHoldDuration = 40 * time.Millisecond
+	// maxStreamedDuration is how far an origin's chunks reach beyond its saved entries, without a lagging track: one unsaved part and one that is not cut.
+	maxStreamedDuration = 2 * media.MaxPartDuration
 )
 
 // recordProgress takes the arrival of a live frame of a mapped session.
@@ -64,6 +66,15 @@ func (c *Cutter) writeDueHolds(now time.Time) {
 		}
 		c.writeEntry(next, now)
 	}
+}
+
+// writeHoldsBeforeJump ends with a hold entry that no chunk of an earlier origin covers. Viewers
+// keep such chunks, so they would get no filler, and old video would play beside the audio after the jump.
+func (c *Cutter) writeHoldsBeforeJump() {
+	for c.findHead() < c.earlierChunksEnd {
+		c.writeEntry(c.planHold(targetPartDuration), c.tickedAt)
+	}
+	c.writeEntry(c.planHold(closingHoldDuration), c.tickedAt)
 }
 
 // openShow writes a hold entry as the first of the generation, unless no track is known.

@@ -71,7 +71,7 @@ func (c *Cutter) updateMapping(isFinal bool) bool {
 		session.state = stateUnmapped
 	case first.findPosition()-c.findHead() > maxFillerDuration+c.lag:
 		session.state = stateUnmapped
-		c.writeEntry(c.planHold(closingHoldDuration), c.tickedAt)
+		c.writeHoldsBeforeJump()
 	}
 	if session.state == stateUnmapped && (isFinal || !c.awaitsTrack(first)) {
 		c.anchorSession(first)

@@ -49,6 +49,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		last := *c.last
 		c.last, last.EndOfShow = &last, true
 	}
+	c.earlierChunksEnd = c.last.End() + c.lag + maxStreamedDuration
 	c.recoverProgress(now)
 	if err != nil {
 		return fmt.Errorf("continue channel %s at index %d: %w", c.options.Channel, c.nextIndex, err)

@@ -54,3 +54,47 @@ func (s *simulation) listUnsignalledSkips() (skips []media.PartKey) {
 	}
 	return skips
 }
+
+// chunkEnd is a Streamer that keeps the end of the latest chunk.
+type chunkEnd struct{ position time.Duration }
+
+func (*chunkEnd) ListStreamedTracks() media.TrackSet {
+	return media.TrackSet(0).With(media.TrackAudio).With(media.TrackVideo0)
+}
+
+func (e *chunkEnd) AppendChunks(chunks []*media.SourceChunk) {
+	for _, chunk := range chunks {
+		e.position = max(e.position, media.TicksToDuration(chunk.StartTicks+chunk.DurationTicks, chunk.Timescale))
+	}
+}
+
+// A viewer gets no filler for a position that chunks have covered, and would play those beside the frames after the jump.
+func TestJumpAfterAFailoverFollowsAHoldThatNoChunkCovers(t *testing.T) {
+	const outage = 4500 * time.Millisecond
+	for failedAt := 2 * time.Second; failedAt < 2500*time.Millisecond; failedAt += 25 * time.Millisecond {
+		frames := slices.Concat(generateAudio(48000, 0, 9*time.Second), generateVideo(30, 30, 0, 9*time.Second))
+		slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
+		first := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.capturedAt >= failedAt })
+		end := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.capturedAt >= failedAt+outage })
+		s, streamed := newSimulation(t), &chunkEnd{}
+		s.cutter.options.Streamer = streamed
+		s.publish(frames[:1], frames[1:first])
+		// The next origin starts only at the end of the outage.
+		s.resumesAtNextFrame, s.skipsFrames = true, true
+		s.failOver()
+		s.isResumePending, s.now = false, frames[end-1].sendAt
+		s.sendFrames(frames[first:end])
+		s.startCutter()
+		s.skipsFrames, s.maxLiveAge = false, 300*time.Millisecond
+		s.resumeSession()
+		s.sendFrames(frames[end:])
+		require.Equal(t, noFrames, s.finish(true).discardedCount)
+
+		jump := slices.IndexFunc(s.records, func(record *media.IndexRecord) bool {
+			return record.Entry.DiscontinuitySequence != s.records[0].Entry.DiscontinuitySequence
+		})
+		hold := s.records[jump-1].Entry
+		require.True(t, hold.Hold, "failover at %s", failedAt)
+		require.GreaterOrEqual(t, hold.Start, streamed.position, "failover at %s", failedAt)
+	}
+}
