@@ -39,7 +39,7 @@ type linkState struct {
 	startedTerm      publish.Term
 	hasClaimed       bool
 	sender           sender
-	window           videoWindow
+	window           uplinkWindow
 	reportedStandbys []string
 
 	roundTrip, minRoundTrip          time.Duration
@@ -221,7 +221,7 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 		return buffer
 	}
 	// An overdue pong shows a growing queue long before its round-trip time does.
-	roundTrip := link.minRoundTrip + link.window.jitter
+	roundTrip := link.window.findBaseRoundTrip(link.minRoundTrip) + link.window.jitter
 	if !link.awaitingSince.IsZero() && time.Since(link.awaitingSince) > roundTrip+2*max(maxQueueDelay, findRetransmissionTime(roundTrip)) {
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}

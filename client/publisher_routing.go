@@ -221,7 +221,7 @@ func (p *Publisher) sendStart() {
 	if p.term = start.Term; p.hasChangedGeneration {
 		start.FirstUnacknowledged[media.TrackIndex] = 1
 	}
-	origin.window, origin.reportedStandbys = newVideoWindow(origin.window.sent, time.Since(p.startTime)), nil
+	origin.window, origin.reportedStandbys = newUplinkWindow(origin.window.sent, time.Since(p.startTime)), nil
 	if isUplinkSlow {
 		// A full video window would keep audio late, and so cause the next change of origin.
 		origin.window.size, origin.controlBackloggedAt = minVideoWindow, time.Now()

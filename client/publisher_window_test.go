@@ -8,12 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestVideoWritesAreSmallAtTheStartAndAfterASlowOne(t *testing.T) {
 	publisher := &Publisher{startTime: time.Now(), backlog: *fillBacklog(1000, VideoTrack(0))}
-	link := &nodeLink{linkState: linkState{sender: newSender(1, publish.Route{Version: publish.Version}), window: newVideoWindow(0, 0)}}
+	link := &nodeLink{linkState: linkState{sender: newSender(1, publish.Route{Version: publish.Version}), window: newUplinkWindow(0, 0)}}
 	link.sender.takeControlLane(&publisher.backlog, nil)
 	writeBatch := func(duration time.Duration) int {
 		size := len(publisher.appendMedia(nil, link, publish.LaneVideo))
@@ -36,7 +35,7 @@ func measureWindowDelay(jitter time.Duration) (maxDelay time.Duration) {
 		delivered         uint64
 	}
 	var pongs [2][]pong
-	random, window, minRoundTrip, queuedBytes := rand.New(rand.NewPCG(1, 0)), newVideoWindow(0, 0), baseRoundTrip, 0
+	random, window, minRoundTrip, queuedBytes := rand.New(rand.NewPCG(1, 0)), newUplinkWindow(0, 0), baseRoundTrip, 0
 	for now := step; now < 2*time.Minute; now += step {
 		sendPing := func(lane publish.Lane) {
 			delay := baseRoundTrip + time.Duration((random.Float64()+random.Float64())*float64(jitter))
@@ -64,8 +63,23 @@ func measureWindowDelay(jitter time.Duration) (maxDelay time.Duration) {
 }
 
 func TestUplinkJitterWithoutACapDelaysVideoByUnderOneSecond(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-5", func(t *testing.T) {
-		require.Less(t, measureWindowDelay(30*time.Millisecond), time.Second)
-		require.Less(t, measureWindowDelay(500*time.Millisecond), time.Second)
-	})
+	for _, jitter := range []time.Duration{30 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		require.Less(t, measureWindowDelay(jitter), time.Second, "jitter of %s", jitter)
+	}
+}
+
+func TestSlowPingAfterADrainCountsAsJitterOnlyIfTheWindowWasNotFull(t *testing.T) {
+	const minRoundTrip, slowRoundTrip, drainedAt = 40 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second
+	for sentBytes, expected := range map[int]time.Duration{1000: slowRoundTrip, initialVideoWindow: minRoundTrip} {
+		window := newUplinkWindow(0, 0)
+		window.addSent(sentBytes)
+		window.countAvailable(time.Second)
+		window.adjust(time.Second, slowRoundTrip, minRoundTrip)
+		require.True(t, window.confirmDelivery(window.sent, drainedAt, minRoundTrip))
+		window.adjust(drainedAt, slowRoundTrip, minRoundTrip)
+		require.Equal(t, expected, window.findBaseRoundTrip(minRoundTrip), "%d bytes in flight", sentBytes)
+
+		window.adjust(drainedAt+jitterMemory+time.Second, slowRoundTrip, minRoundTrip)
+		require.Equal(t, minRoundTrip, window.findBaseRoundTrip(minRoundTrip), "after a delay that never falls")
+	}
 }

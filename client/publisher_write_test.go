@@ -74,7 +74,7 @@ func TestDefaultCaptureTimeLeavesOutTheLagOfATrack(t *testing.T) {
 
 func TestVideoWaitsUntilALongResendIsDelivered(t *testing.T) {
 	publisher := &Publisher{startTime: time.Now(), backlog: *fillBacklog(100, TrackAudio, VideoTrack(0))}
-	link := &nodeLink{linkState: linkState{connection: &linkConnection{}, sender: newSender(1, publish.Route{Version: publish.Version}), window: newVideoWindow(0, 0)}}
+	link := &nodeLink{linkState: linkState{connection: &linkConnection{}, sender: newSender(1, publish.Route{Version: publish.Version}), window: newUplinkWindow(0, 0)}}
 	require.NotEmpty(t, publisher.appendMedia(nil, link, publish.LaneControl))
 	require.Empty(t, decodeSentFrames(publisher.appendMedia(nil, link, publish.LaneVideo)))
 	link.pongSentAt = time.Now().Add(time.Millisecond)
