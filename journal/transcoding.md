@@ -42,7 +42,17 @@ The two causes were fixed together, so neither has its own figure.
 
 ## Scarce cores
 
-In `transcoding.yaml`, one run each, the time without a picture was 60,328 s with no transcoding, 20,354 s with the most popular channels first, and 20,158 s with `auto`. Ranking by underserved viewers for each core gained nothing measurable over popularity, probably because every channel has the same share of slow viewers. No scenario has channels that differ in it.
+In `transcoding.yaml`, one run each, the time without a picture was 60,328 s with no transcoding, 20,354 s with the most popular channels first, and 20,158 s with `auto`. Ranking by underserved viewers for each core gained nothing measurable over popularity, and cannot on this input.
+
+Every cohort draws its channel from one Zipf distribution with exponent 1, so underserved viewers are proportional to viewers. The rankings then differ only by cost: 0.098, 0.172 and 0.32 cores at 15, 30 and 60 fps. The 20 most popular channels all have 30 fps, and each of five regions has 0.38 cores, which fit two of them. The table is computed from those weights and costs, not run. It has the share of slow viewers whose channel gets no transcoder.
+
+| Popularity | Most popular first | By gain for each core | The best choice in each region, by exhaustive search |
+|---|--:|--:|--:|
+| The scenario's | 31.5% | 31.5% | 31.5% |
+| The same weights in 200 random orders, mean | 38.0% | 37.7% | 37.1% |
+| Flat | 75.0% | 62.5% | 62.5% |
+
+In the scenario both strategies choose channels 0 to 9, which is the optimum. The measured 33.4% and 33.7% are about two points above it, and that includes each transcoder's start. Pooling all regions' cores, with fractions of a transcoder allowed, would give 29.3%. The ranking by gain matters when popularity is flat, or when channels differ in their share of slow viewers. No scenario has either.
 
 ## Wrong guesses
 
