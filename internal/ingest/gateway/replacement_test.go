@@ -70,15 +70,19 @@ func (c mp3Conn) Write(data []byte) (int, error) {
 	return c.bufferedConn.Write(bytes.ReplaceAll(data, []byte("\xaf\x01"+mp3Data), []byte("\x2f\x01"+mp3Data)))
 }
 
-// publishRTMP sends each of packets at its timestamp, and returns a channel that gets the encoder's refusal.
-func (f *replacementFixture) publishRTMP(packets []rtmp.Packet) <-chan error {
+// publishRTMP sends each of packets at its timestamp, and returns a channel that gets the gateway's bytes once that has closed the connection.
+func (f *replacementFixture) publishRTMP(packets []rtmp.Packet) <-chan string {
 	conn, gatewaySide := newBufferedPipe()
 	f.Cleanup(func() { close(conn.writes) })
 	go f.relay.ServeConn(f.Context(), gatewaySide, func() {})
 	encoder, err := rtmp.NewClient(mp3Conn{conn}, "ch0", "key")
 	require.NoError(f, err)
-	refusals, startedAt := make(chan error, 1), time.Now()
-	go func() { refusals <- encoder.ReadStatus() }()
+	refusals, startedAt := make(chan string, 1), time.Now()
+	go func() {
+		// ReadStatus would answer pings while the test writes. The gateway closes the connection after a refusal.
+		received, _ := io.ReadAll(conn)
+		refusals <- string(received)
+	}()
 	for _, packet := range packets {
 		time.Sleep(time.Until(startedAt.Add(time.Duration(packet.Timestamp) * time.Millisecond)))
 		require.NoError(f, encoder.WritePacket(packet))
@@ -106,16 +110,16 @@ func TestRefusedRTMPEncoderReplacesNoHost(t *testing.T) {
 		t.Run(expectedReason, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newReplacementFixture(t)
-				require.ErrorContains(t, <-f.publishRTMP(packets), expectedReason)
+				require.Contains(t, <-f.publishRTMP(packets), expectedReason)
 				require.Zero(t, f.startCount.Load(), "Starts that would replace a host of another gateway")
 
 				hostRefusals := f.publishRTMP(listVideoPackets(10))
-				require.ErrorContains(t, <-f.publishRTMP(packets), expectedReason)
+				require.Contains(t, <-f.publishRTMP(packets), expectedReason)
 				require.Empty(t, hostRefusals, "refusals of the same gateway's host")
 				require.EqualValues(t, 1, f.startCount.Load())
 
 				f.publishRTMP(listVideoPackets(10))
-				require.ErrorContains(t, <-hostRefusals, client.ErrReplaced.Error())
+				require.Contains(t, <-hostRefusals, client.ErrReplaced.Error())
 			})
 		})
 	}

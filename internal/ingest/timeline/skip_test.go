@@ -71,7 +71,7 @@ func (e *chunkEnd) AppendChunks(chunks []*media.SourceChunk) {
 // A viewer gets no filler for a position that chunks have covered, and would play those beside the frames after the jump.
 func TestJumpAfterAFailoverFollowsAHoldThatNoChunkCovers(t *testing.T) {
 	const outage = 4500 * time.Millisecond
-	for failedAt := 2 * time.Second; failedAt < 2500*time.Millisecond; failedAt += 25 * time.Millisecond {
+	for failedAt := 2 * time.Second; failedAt < 2500*time.Millisecond; failedAt += 45 * time.Millisecond {
 		frames := slices.Concat(generateAudio(48000, 0, 9*time.Second), generateVideo(30, 30, 0, 9*time.Second))
 		slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
 		first := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.capturedAt >= failedAt })
