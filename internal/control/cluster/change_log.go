@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -150,4 +152,18 @@ func (l recordList) unpack() (channels []*Channel) {
 		channels = append(channels, record.unpack(l.names))
 	}
 	return channels
+}
+
+// Channels is ListChannels for a caller that keeps few records. It unpacks one at a time.
+func (d *Directory) Channels() iter.Seq[*Channel] {
+	return func(yield func(*Channel) bool) {
+		d.mutex.RLock()
+		list, _ := d.changeLog.listAfter(0, "", math.MaxInt)
+		d.mutex.RUnlock()
+		for _, record := range list.records {
+			if !record.isDeleted() && !yield(record.unpack(list.names)) {
+				return
+			}
+		}
+	}
 }

@@ -161,7 +161,7 @@ func (r *archiveRepair) mayHaveLostEvents(channel string) bool {
 // listChannels returns the channels whose events this node must have, and forgets the copies of the others.
 func (r *archiveRepair) listChannels() map[string]*cluster.Channel {
 	records := map[string]*cluster.Channel{}
-	for _, record := range r.env.Directory.ListChannels() {
+	for record := range r.env.Directory.Channels() {
 		if slices.Contains(listVoters(record), r.env.Self.Name) || r.mayHaveLostEvents(record.ID) {
 			records[record.ID] = record
 		}
@@ -272,7 +272,7 @@ func (r *archiveRepair) checkReady() error {
 		return nil
 	}
 	hasBaseline := r.replicas.HasBaseline()
-	for _, record := range r.env.Directory.ListChannels() {
+	for record := range r.env.Directory.Channels() {
 		if !r.mayHaveLostEvents(record.ID) {
 			continue
 		}

@@ -67,34 +67,66 @@ func (s *Service) applyUpdate(update cluster.Update) {
 	}
 }
 
+// appliedVersion is what a node keeps of the record of a channel in which it has no stream.
+type appliedVersion struct {
+	revision                    int64
+	firstGeneration, generation uint32
+}
+
+// findAppliedVersion returns false if the last applied record of the channel called id is a tombstone, or there is none.
+func (s *Service) findAppliedVersion(id string) (appliedVersion, bool) {
+	if channel := s.channels[id]; channel != nil {
+		return newAppliedVersion(channel), true
+	}
+	version, found := s.otherChannels[id]
+	return version, found
+}
+
+func newAppliedVersion(channel *cluster.Channel) appliedVersion {
+	return appliedVersion{channel.Revision, findFirstStream(channel).Generation, channel.Generation}
+}
+
+// storeChannel makes channel the last applied record.
+func (s *Service) storeChannel(channel *cluster.Channel) {
+	delete(s.channels, channel.ID)
+	delete(s.otherChannels, channel.ID)
+	hasStream := func(set cluster.ReplicaSet) bool {
+		return s.machine.HasStream(replication.StreamID{Channel: channel.ID, Generation: set.Generation})
+	}
+	if IsHolder(channel, s.env.Self.Name) || slices.ContainsFunc(listReplicaSets(channel), hasStream) {
+		s.channels[channel.ID] = channel
+	} else if !channel.Deleted {
+		s.otherChannels[channel.ID] = newAppliedVersion(channel)
+	}
+}
+
 // applyChannel configures the streams of channel, unless its record is outdated.
 func (s *Service) applyChannel(channel *cluster.Channel) {
-	previous := s.channels[channel.ID]
-	if previous != nil && previous.Revision >= channel.Revision {
+	previous, hasPrevious := s.findAppliedVersion(channel.ID)
+	if hasPrevious && previous.revision >= channel.Revision {
 		return
 	}
-	// s.channels has no tombstones, so the directory shows whether a deletion has overtaken channel.
-	if previous == nil && !channel.Deleted && findFirstStream(new(s.env.Directory.GetChannelRecord(channel.ID))).Generation > channel.Generation {
+	// No tombstone is kept, so the directory shows whether a deletion has overtaken channel.
+	if !hasPrevious && !channel.Deleted && findFirstStream(new(s.env.Directory.GetChannelRecord(channel.ID))).Generation > channel.Generation {
 		return
 	}
-	if s.channels[channel.ID] = channel; channel.Deleted {
-		delete(s.channels, channel.ID)
-	}
-	previousSets, sets := listReplicaSets(previous), listReplicaSets(channel)
-	hasGeneration := func(sets []cluster.ReplicaSet, generation uint32) bool {
-		return slices.ContainsFunc(sets, func(set cluster.ReplicaSet) bool { return set.Generation == generation })
-	}
+	previousSets := listReplicaSets(s.channels[channel.ID])
+	s.storeChannel(channel)
 	// This includes the streams that only the disk knows of.
-	if first := findFirstStream(channel); previous == nil || first != findFirstStream(previous) {
+	if first := findFirstStream(channel); !hasPrevious || first.Generation != previous.firstGeneration {
 		s.machine.RemoveBefore(first)
 	}
 	for _, set := range previousSets {
 		s.changedStreams = append(s.changedStreams, replication.StreamID{Channel: channel.ID, Generation: set.Generation})
 	}
-	for _, set := range sets {
+	if hasPrevious && previousSets == nil {
+		// A host may wait here for the record to list this node.
+		s.changedStreams = append(s.changedStreams, replication.StreamID{Channel: channel.ID, Generation: previous.generation})
+	}
+	for _, set := range listReplicaSets(channel) {
 		stream, config := replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set)
 		if slices.Contains(config.Replicas, s.env.Self.Name) || s.machine.HasStream(stream) {
-			s.machine.Configure(stream, config, s.hasBaseline && !hasGeneration(previousSets, set.Generation))
+			s.machine.Configure(stream, config, s.hasBaseline && (!hasPrevious || set.Generation > previous.generation))
 		}
 		s.countSharedStreams(&set, 1)
 	}
@@ -106,7 +138,7 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	}
 }
 
-// listHeldChannels iterates over those of s.channels that have a stream on this node, which may be few of them.
+// listHeldChannels iterates over those of s.channels that have a stream on this node.
 func (s *Service) listHeldChannels() iter.Seq[*cluster.Channel] {
 	return func(yield func(*cluster.Channel) bool) {
 		for id := range s.machine.ListChannels() {
@@ -119,9 +151,15 @@ func (s *Service) listHeldChannels() iter.Seq[*cluster.Channel] {
 
 // addStream lets the machine hear of a replica index in stream from the other replicas, which may be ahead of the directory.
 func (s *Service) addStream(stream replication.StreamID) {
-	for _, set := range listReplicaSets(s.channels[stream.Channel]) {
-		if set.Generation == stream.Generation {
+	channel := s.channels[stream.Channel]
+	if _, isOther := s.otherChannels[stream.Channel]; isOther {
+		channel = new(s.env.Directory.GetChannelRecord(stream.Channel))
+		s.applyChannel(channel)
+	}
+	for _, set := range listReplicaSets(channel) {
+		if set.Generation == stream.Generation && !s.machine.HasStream(stream) {
 			s.machine.Configure(stream, getConfig(&set), false)
+			s.storeChannel(channel)
 		}
 	}
 }
@@ -190,7 +228,7 @@ func (s *Service) setBaseline() {
 	s.lock()
 	defer s.unlock()
 	isHeld := map[string]bool{}
-	for _, channel := range s.env.Directory.ListChannels() {
+	for channel := range s.env.Directory.Channels() {
 		if s.applyChannel(channel); IsHolder(channel, s.env.Self.Name) {
 			isHeld[channel.ID] = true
 		}

@@ -98,8 +98,10 @@ type Service struct {
 	streaming *streaming.Machine
 	// isChannelRepaired is the argument of SetRepairCheck.
 	isChannelRepaired func(channel string) bool
-	// channels has the last applied record of each channel that is not deleted.
-	channels map[string]*cluster.Channel
+	// channels has the last applied record of each channel that lists this node or has a stream here.
+	// otherChannels has the rest of those that are not deleted.
+	channels      map[string]*cluster.Channel
+	otherChannels map[string]appliedVersion
 	// members is the membership whose regional nodes the machine has.
 	members *cluster.Members
 	// hasBaseline reports that channels has every stream that existed when the process started.
@@ -138,7 +140,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
-		holds:   expiryHolds{peers: map[string]peerHold{}},
+		otherChannels: map[string]appliedVersion{}, holds: expiryHolds{peers: map[string]peerHold{}},
 		demands: map[string]media.TrackSet{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }

@@ -58,7 +58,7 @@ func (s *Service) discoverChannels(ctx context.Context) {
 		return
 	}
 	peers := map[string]bool{}
-	for _, record := range s.env.Directory.ListChannels() {
+	for record := range s.env.Directory.Channels() {
 		if record.Deleted || !slices.Contains(record.Replicas, s.env.Self.Name) {
 			continue
 		}
