@@ -82,35 +82,57 @@ func getArchived[Value any](ctx context.Context, c *channel, showID, name, versi
 	})
 }
 
+// wasRemoved reports whether err is that of a file which the store has removed, as a lifecycle rule does. A store
+// without the channel's newest files, such as a directory that is not mounted, proves nothing.
+func (c *channel) wasRemoved(ctx context.Context, err error) bool {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	names := []string{formatArchiveName(c.key.ID, "", c.formatListName())}
+	c.update(func() {
+		if latest := c.catalog.GetLatest(); latest != nil {
+			names = append(names, formatArchiveName(c.key.ID, latest.ID, replay.MultivariantName))
+		}
+	})
+	return slices.ContainsFunc(names, func(name string) bool {
+		version, _ := c.service.archive.GetVersion(ctx, name) // An error gives no version.
+		return version != ""
+	})
+}
+
 func formatVersion(segment *catalog.Segment) string {
 	return fmt.Sprint(segment.ArchivedRevision, segment.MissingCount)
 }
 
 // visitShow calls visit with the first show that matches and has a timeline, here or in the archive. visit must not block.
+// The show's Timeline is nil if the archive has removed it.
 func (c *channel) visitShow(ctx context.Context, matches func(*catalog.Show) bool, visit func(*catalog.Show)) error {
-	var closedID string
+	var closed catalog.Show
 	c.update(func() {
 		for _, show := range c.catalog.Shows {
 			if matches(show) && show.Timeline != nil {
 				visit(show)
 				return
 			} else if matches(show) && show.IsArchived() {
-				closedID = show.ID
+				closed = catalog.Show{ID: show.ID, Span: show.Span}
 				return
 			}
 		}
 	})
-	if closedID == "" {
+	if closed.ID == "" {
 		return nil
 	}
-	archived, err := getArchived(ctx, c, closedID, replay.TimelineName, "", decodeCatalog)
-	if err != nil {
+	archived, err := getArchived(ctx, c, closed.ID, replay.TimelineName, "", decodeCatalog)
+	if c.wasRemoved(ctx, err) {
+		visit(&closed)
+		return nil
+	} else if err != nil {
 		return err
-	} else if show := archived.FindShow(closedID); show != nil && show.Timeline != nil {
+	} else if show := archived.FindShow(closed.ID); show != nil && show.Timeline != nil {
 		visit(show)
 		return nil
 	}
-	return fmt.Errorf("%s of show %s lacks its timeline", replay.TimelineName, closedID)
+	return fmt.Errorf("%s of show %s lacks its timeline", replay.TimelineName, closed.ID)
 }
 
 // archivedSegment names the files of a segment in the archive.
@@ -123,10 +145,10 @@ func newArchivedSegment(show *catalog.Show, number int) archivedSegment {
 	return archivedSegment{show.ID, formatVersion(show.Timeline.FindSegment(number)), number}
 }
 
-// readSourceFile returns nil if the segment is not archived.
+// readSourceFile returns nil if the segment is not archived, or was removed.
 func (c *channel) readSourceFile(ctx context.Context, segment archivedSegment) (*replay.SourceFile, error) {
 	file, err := getArchived(ctx, c, segment.showID, replay.FormatSourceName(segment.number), segment.version, replay.DecodeSourceFile)
-	if errors.Is(err, fs.ErrNotExist) && segment.version == formatVersion(&catalog.Segment{}) {
+	if errors.Is(err, fs.ErrNotExist) && segment.version == formatVersion(&catalog.Segment{}) || c.wasRemoved(ctx, err) {
 		return nil, nil
 	}
 	return file, err
@@ -139,6 +161,9 @@ func (c *channel) readSourceFile(ctx context.Context, segment archivedSegment) (
 func (c *channel) readArchivedSlot(ctx context.Context, key media.PartKey, isAbsentFromLog bool) ([]byte, error) {
 	var segment archivedSegment
 	err := c.visitShow(ctx, func(show *catalog.Show) bool { return show.First <= key.Index && key.Index < show.Next }, func(show *catalog.Show) {
+		if show.Timeline == nil {
+			return
+		}
 		number := show.Timeline.FindSegmentOfEntry(key.Index)
 		if own := show.Timeline.FindSegment(number); own != nil && (!isAbsentFromLog || own.ArchivedRevision > 0 && (!own.AwaitsParts(c.service.now()) || c.hasExpired(own))) {
 			segment = newArchivedSegment(show, number)
@@ -153,11 +178,15 @@ func (c *channel) readArchivedSlot(ctx context.Context, key media.PartKey, isAbs
 	} else if file == nil || !file.HasEntry(key.Index) {
 		return nil, replica.ErrRemoved
 	}
-	return file.ReadPart(key.Track, key.Index, func() (replay.NALUnits, error) {
+	payload, err := file.ReadPart(key.Track, key.Index, func() (replay.NALUnits, error) {
 		return getArchived(ctx, c, segment.showID, replay.FormatSegmentName(key.Track, segment.number), segment.version, func(content []byte) (replay.NALUnits, error) {
 			return replay.IndexNALUnits(content), nil
 		})
 	})
+	if c.wasRemoved(ctx, err) {
+		return nil, replica.ErrRemoved
+	}
+	return payload, err
 }
 
 // scanRequest selects the archived entries in Span that may overlap the capture times [From, To). A zero time is no limit.
@@ -176,7 +205,10 @@ func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records
 		return show.Next > request.First && show.First < request.Next && !show.LastIndexTime.Before(request.From) && (request.To.IsZero() || show.Start.Before(request.To))
 	}, func(show *catalog.Show) {
 		timeline := show.Timeline
-		if slices.ContainsFunc(timeline.Skips, func(skipped catalog.Span) bool { return skipped.First <= request.First && request.Next <= skipped.Next }) {
+		if timeline == nil {
+			next = show.Next
+			return
+		} else if slices.ContainsFunc(timeline.Skips, func(skipped catalog.Span) bool { return skipped.First <= request.First && request.Next <= skipped.Next }) {
 			return
 		}
 		earlierCount := sort.Search(len(timeline.Segments), func(index int) bool { return timeline.Segments[index].Time.Add(maxEntryDistance).After(request.From) })

@@ -267,9 +267,12 @@ func (c *channel) buildListing(show *catalog.Show, name replay.File) (result Fil
 func (c *channel) readArchivedFile(ctx context.Context, request fileRequest, version string) (File, error) {
 	content, err := getArchived(ctx, c, request.ShowID, request.Name, version, func(content []byte) ([]byte, error) { return content, nil })
 	if errors.Is(err, fs.ErrNotExist) && version == "" {
-		// A store that lacks the whole show, such as a directory that is not mounted, proves nothing.
-		_, err := c.service.archive.Get(ctx, formatArchiveName(c.key.ID, request.ShowID, replay.MultivariantName))
-		return File{Status: FileAbsent, Lifetime: changingLifetime}, err
+		if _, err = c.service.archive.Get(ctx, formatArchiveName(c.key.ID, request.ShowID, replay.MultivariantName)); err == nil {
+			return File{Status: FileAbsent, Lifetime: changingLifetime}, nil
+		}
+	}
+	if c.wasRemoved(ctx, err) {
+		return File{Status: FileExpired, Lifetime: changingLifetime}, nil
 	}
 	return File{Status: FileFound, Lifetime: finalLifetime, Content: content}, err
 }
