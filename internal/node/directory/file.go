@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ const (
 )
 
 // savedCopy is the file with a regional node's directory, or another node's membership, from which it
-// finds its sources after a restart. A regional node appends changes until they outnumber the first update's elements.
+// finds its sources after a restart. A regional node writes its directory in pages, and appends changes until they outnumber its elements.
 type savedCopy struct {
 	env            *service.Environment
 	path           string
@@ -64,23 +65,30 @@ func countElements(update cluster.Update) int { return 1 + len(update.Channels) 
 // loadSavedCopy applies the intact updates of the node's file to its directory, unless they are from before a restore.
 func loadSavedCopy(env *service.Environment) (*savedCopy, error) {
 	c := &savedCopy{env: env, path: filepath.Join(env.Config.DataDirectory, FileName)}
-	updates, err := statefile.ReadAll[cluster.Update](c.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		env.Logger.Warn("ignoring the damaged part of the saved directory", "path", c.path, "intact_update_count", len(updates), "error", err)
-	}
-	if len(updates) == 0 {
+	content, err := os.ReadFile(c.path)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			env.Logger.Warn("ignoring the saved directory", "path", c.path, "error", err)
+		}
 		return c, nil
-	} else if savedID := updates[0].GetClusterID(); savedID != env.Directory.Members().ClusterID {
-		return c, env.ArchiveStateFile(c.path, savedID)
 	}
-	// Nothing can follow a damaged update.
-	if err == nil {
-		c.appendLimit = 2 * countElements(updates[0])
-	}
-	for _, update := range updates {
+	updateCount := 0
+	for update, err := range statefile.Decode[cluster.Update](content) {
+		if err != nil {
+			env.Logger.Warn("ignoring the damaged part of the saved directory", "path", c.path, "intact_update_count", updateCount, "error", err)
+			c.appendLimit = 0 // Nothing can follow a damaged update.
+			break
+		} else if savedID := update.GetClusterID(); updateCount == 0 && savedID != env.Directory.Members().ClusterID {
+			return c, env.ArchiveStateFile(c.path, savedID)
+		}
+		// Only the last of the first pages has a Revision.
+		if updateCount++; c.revision == 0 {
+			c.appendLimit += countElements(update)
+		} else {
+			c.appendLimit -= countElements(update)
+		}
 		env.Directory.Apply(update)
-		c.revision, c.appendLimit = update.Revision, c.appendLimit-countElements(update)
-		c.loadedRevision = max(c.loadedRevision, update.Revision, update.MembershipRevision)
+		c.revision, c.loadedRevision = update.Revision, max(c.loadedRevision, update.Revision, update.MembershipRevision)
 	}
 	return c, nil
 }
@@ -133,18 +141,36 @@ func (c *savedCopy) write() error {
 	if c.env.Self.Role != cluster.RoleRegional {
 		return statefile.Write(c.path, cluster.Update{Membership: &membership, MembershipRevision: revision})
 	}
-	changes := c.env.Directory.ChangesSince(c.revision)
-	if c.appendLimit -= countElements(changes); c.appendLimit >= 0 && statefile.Append(c.path, changes) == nil {
-		c.revision = changes.Revision
-		return nil
+	if c.env.Directory.CountChangesSince(c.revision) <= max(c.appendLimit, cluster.PageSize) {
+		changes := c.env.Directory.ChangesSince(c.revision)
+		if c.appendLimit -= countElements(changes); c.appendLimit >= 0 && statefile.Append(c.path, changes) == nil {
+			c.revision = changes.Revision
+			return nil
+		}
 	}
 	c.appendLimit = 0
-	content := c.env.Directory.ChangesSince(0)
-	// The membership has the cluster ID. That of the members file has revision 0, and so is never applied.
-	content.Membership = cmp.Or(content.Membership, &membership)
-	if err := statefile.Write(c.path, content); err != nil {
+	return c.writePages(&membership)
+}
+
+// writePages replaces the file. It unpacks the records of one page at a time.
+func (c *savedCopy) writePages(membership *cluster.Membership) error {
+	var content []byte
+	var page cluster.Page
+	elementCount := 0
+	for content == nil || page.Next.HasMore() {
+		if page = c.env.Directory.ReadPage(page.Next); content == nil {
+			// The membership has the cluster ID. That of the members file has revision 0, and so is never applied.
+			page.Update.Membership = cmp.Or(page.Update.Membership, membership)
+		}
+		encoded, err := statefile.Encode(page.Update)
+		if err != nil {
+			return err
+		}
+		content, elementCount = append(content, encoded...), elementCount+countElements(page.Update)
+	}
+	if err := statefile.WriteBytes(c.path, content); err != nil {
 		return err
 	}
-	c.revision, c.appendLimit = content.Revision, countElements(content)
+	c.revision, c.appendLimit = page.Update.Revision, elementCount
 	return nil
 }

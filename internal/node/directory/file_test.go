@@ -14,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster/clustertest"
 	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -108,4 +109,19 @@ func TestChangeAfterAnIncompleteAppendIsSaved(t *testing.T) {
 		restarted.changeChannels(t, 2)
 		require.Equal(t, restarted.env.Directory.ChangesSince(0), requireRegionalCopy(t, dataDirectory, 0).env.Directory.ChangesSince(0))
 	}
+}
+
+func TestLargeDirectoryIsSavedInPages(t *testing.T) {
+	dataDirectory := t.TempDir()
+	writer := requireRegionalCopy(t, dataDirectory, 0)
+	writer.changeChannels(t, 1)
+	writer.changeChannels(t, cluster.PageSize+10)
+	restarted := requireRegionalCopy(t, dataDirectory, 0)
+	require.Equal(t, writer.env.Directory.ChangesSince(0), restarted.env.Directory.ChangesSince(0))
+	require.Greater(t, restarted.appendLimit, cluster.PageSize)
+
+	pages, err := statefile.ReadAll[cluster.Update](writer.path)
+	require.NoError(t, err)
+	require.Len(t, pages, 2)
+	require.Zero(t, pages[0].Revision, "a file that is cut short must not count as complete")
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -93,23 +94,38 @@ func ReadAll[Value any](path string) (values []Value, err error) {
 }
 
 // DecodeAll is ReadAll for the content of a file.
-func DecodeAll[Value any](compressed []byte) (values []Value, err error) {
-	var decompressor gzip.Reader
-	for input := bytes.NewReader(compressed); input.Len() > 0 || len(values) == 0; {
-		if err := decompressor.Reset(input); err != nil {
-			return values, err
-		}
-		decompressor.Multistream(false)
-		// Only a read to the end verifies the checksum.
-		content, err := io.ReadAll(&decompressor)
+func DecodeAll[Value any](compressed []byte) (values []Value, _ error) {
+	for value, err := range Decode[Value](compressed) {
 		if err != nil {
-			return values, err
-		}
-		var value Value
-		if err := json.Unmarshal(content, &value); err != nil {
 			return values, err
 		}
 		values = append(values, value)
 	}
 	return values, nil
+}
+
+// Decode is DecodeAll for one value at a time. An error ends the iteration.
+func Decode[Value any](compressed []byte) iter.Seq2[Value, error] {
+	return func(yield func(Value, error) bool) {
+		var decompressor gzip.Reader
+		for input := bytes.NewReader(compressed); ; {
+			value, err := decodeMember[Value](&decompressor, input)
+			if !yield(value, err) || err != nil || input.Len() == 0 {
+				return
+			}
+		}
+	}
+}
+
+func decodeMember[Value any](decompressor *gzip.Reader, input *bytes.Reader) (value Value, err error) {
+	if err := decompressor.Reset(input); err != nil {
+		return value, err
+	}
+	decompressor.Multistream(false)
+	// Only a read to the end verifies the checksum.
+	content, err := io.ReadAll(decompressor)
+	if err == nil {
+		err = json.Unmarshal(content, &value)
+	}
+	return value, err
 }
