@@ -32,3 +32,7 @@ The replay's segments still lack them. They have no numbers, so they need the he
 | One version for each URL | The second download of a running show would end every client's seeking |
 
 Two clients with one address, token and user agent count as one. Nor can a node know whether a download that began at another node did so before the range was final. Test: `TestResumedDownloadDoesNotJoinTwoVersions`.
+
+## A lifecycle rule made recordings fail for ever
+
+The tester, a model, removed a channel's oldest show from the store. Its replay and every recording without `from` then answered 503, because a missing file could be a directory that is not mounted. A missing file now counts as expired if the store has the channel's list of shows or its latest show, which such a rule removes last. Test: `TestShowThatALifecycleRuleRemovedCountsAsExpired`.
