@@ -11,6 +11,16 @@ export function readPictures(
   return canProcessTracks() ? processTrack(track, 2, signal, onPicture) : readFromElement(track, signal, onPicture);
 }
 
+/** Returns undefined if video has no picture, as when its track has stopped since the last one was presented. */
+function copyCurrentPicture(video: HTMLVideoElement, timestamp: number): VideoFrame | undefined {
+  try {
+    return video.videoWidth > 0 ? new VideoFrame(video, { timestamp }) : undefined;
+  } catch (error) {
+    if (error instanceof DOMException && error.name === "InvalidStateError") return undefined;
+    throw error;
+  }
+}
+
 async function readFromElement(
   track: MediaStreamTrack,
   signal: AbortSignal,
@@ -21,7 +31,8 @@ async function readFromElement(
   const readPicture = (now: number, { captureTime }: VideoFrameCallbackMetadata) => {
     if (signal.aborted) return;
     video.requestVideoFrameCallback(readPicture);
-    if (video.videoWidth > 0) onPicture(new VideoFrame(video, { timestamp: Math.round(1000 * (captureTime ?? now)) }));
+    const picture = copyCurrentPicture(video, Math.round(1000 * (captureTime ?? now)));
+    if (picture) onPicture(picture);
   };
   video.requestVideoFrameCallback(readPicture);
   signal.addEventListener("abort", () => {

@@ -18,6 +18,15 @@ function readBarcode(context, picture) {
   return Date.now() - ((Date.now() - code) | 0);
 }
 
+/** Returns undefined if the element has released its picture before a late callback. */
+function copyCurrentPicture(video) {
+  try {
+    return new VideoFrame(video);
+  } catch (error) {
+    if (error.name !== "InvalidStateError") throw error;
+  }
+}
+
 function recordFrames(video) {
   const context = new OffscreenCanvas(32, 16).getContext("2d", { willReadFrequently: true });
   const recordFrame = (_, { expectedDisplayTime, mediaTime, height }) => {
@@ -25,7 +34,8 @@ function recordFrames(video) {
     if (video.readyState < video.HAVE_CURRENT_DATA && video.srcObject) return;
     const audioTime = video.currentTime * 1000 + (expectedDisplayTime - performance.now()) * video.playbackRate;
     // Drawing the element would scale the first picture after the slate to the slate's size.
-    const picture = new VideoFrame(video);
+    const picture = copyCurrentPicture(video);
+    if (!picture) return;
     if (Math.min(height, picture.displayHeight) > SLATE_HEIGHT) {
       // In a late callback the element already has a later picture.
       const captured = readBarcode(context, picture) - (video.srcObject ? 0 : Math.round(picture.timestamp / 1000 - mediaTime * 1000));
