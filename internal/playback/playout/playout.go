@@ -475,7 +475,9 @@ func (b *Buffer) playUntil(end time.Duration) {
 		}
 		b.playVideo(video, mediaStart, mediaEnd)
 	}
-	b.video = slices.Delete(b.video, 0, finishedCount)
+	if b.video = slices.Delete(b.video, 0, finishedCount); b.videoSpan.MediaEnd != end {
+		b.flushVideo() // The video has stopped inside a part.
+	}
 	if audio.Hold {
 		rung = Hold
 	}

@@ -385,3 +385,22 @@ func TestShortDelayReturnsSoonAfterAFault(t *testing.T) {
 		}
 	})
 }
+
+func TestVideoThatASkipInterruptsIsReportedWithoutFurtherVideo(t *testing.T) {
+	f := newFixture()
+	f.receive(0, 4, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+	// The audio jumps on the timeline from the middle of a part of video.
+	audio := buildPart(media.TrackAudio, 4)
+	audio.End -= partDuration / 2
+	for index := uint64(4); index < 8; index++ {
+		f.AddVideo(audio.Captured+arrivalAge, buildPart(media.VideoTrack(0), index))
+	}
+	f.AddAudio(audio.Captured+arrivalAge, audio)
+	for count := range uint64(5) {
+		later := buildPart(media.TrackAudio, 20+count)
+		later.Captured = audio.End + time.Duration(count)*partDuration
+		f.AddAudio(later.Captured+arrivalAge, later)
+	}
+
+	assert.Equal(t, audio.End, f.video[len(f.video)-1].MediaEnd)
+}
