@@ -18,7 +18,7 @@ import (
 const maxAuditedLength = 256
 
 // auditedTextFields are the request fields whose text is logged. Any other may be a secret or a viewer's words.
-var auditedTextFields = []string{"id", "type", "priority", "region", "site", "role", "release", "strategy"}
+var auditedTextFields = []string{"id", "type", "priority", "region", "site", "role", "release", "strategy", "channel", "transcode", "start", "end"}
 
 // statusRecorder remembers the status of a response.
 type statusRecorder struct {
