@@ -175,6 +175,13 @@ func (d *Directory) CountChangesSince(revision int64) int {
 	return len(d.changeLog.order) - d.changeLog.search(revision, "")
 }
 
+// CountRecords returns the number of channel records, tombstones included.
+func (d *Directory) CountRecords() int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return len(d.changeLog.order) - d.changeLog.replacedCount
+}
+
 // ListChannels returns the channels that are not deleted.
 func (d *Directory) ListChannels() []*Channel {
 	d.mutex.RLock()

@@ -22,22 +22,35 @@ const (
 	lateTolerance = 0.05
 	// overloadPrice, in viewer-milliseconds for each core, is what CPU time is worth at a site above its limit.
 	overloadPrice = latePenalty / (1000 / frameDuration * chunkWriteCPU)
+	// A burst of joins may take a site to maxBurstFeedCount feeds before moves could free the CPU time of their chunks.
+	maxBurstFeedCount = 500
+	// defaultUpstream is Feed.Upstream, in milliseconds, for the entry forms of a site that has measured no feed.
+	defaultUpstream = 230
 	// Entry forms cover the budgets up to maxEntryBudget, in steps of entryBudgetStep milliseconds.
 	maxEntryBudget, entryBudgetStep = 2000, 25
 )
 
-// updateViewerGrowth returns the share by which the site's audience grows in a round, beyond what chance explains.
-func (s *siteState) updateViewerGrowth() float64 {
+// updateCPUReserve sets the reserve of the site's CPU and burstLoad. The cluster has channelCount channels.
+func (s *siteState) updateCPUReserve(snapshot *Snapshot, channelCount int) {
 	count := s.Viewers.Used
 	s.viewerCount.update(count, smoothingWeight)
-	return max(count-s.viewerCount.value-math.Sqrt(count)/3, 0) / smoothingLag / max(s.viewerCount.value, 1)
+	// growth is the share by which the audience grows in a round, beyond what chance explains.
+	growth := max(count-s.viewerCount.value-math.Sqrt(count)/3, 0) / smoothingLag / max(s.viewerCount.value, 1)
+	cpu := &s.Resources[dimensionCPU]
+	cpu.Reserve = min(cpuReserveShare*cpu.Limit+min(growthHorizon*growth, maxReservedGrowth)*cpu.Used, cpu.Limit)
+
+	// An audience that has stopped growing shows how many feeds the site needs.
+	if s.burstLoad = 0; cpu.Limit > 0 && (count == 0 || growth > 0) {
+		feedCPU := snapshot.predictNewUse(&s.Site, &snapshot.NewFeed, 0)[dimensionCPU] + s.CPUFactor*pushViewerCPU
+		s.burstLoad = float64(min(channelCount, maxBurstFeedCount)) * feedCPU / (usableEdgeCPUShare * cpu.Limit)
+	}
 }
 
-// setCPUReserve takes the result of updateViewerGrowth.
-func (s *Site) setCPUReserve(growth float64) {
-	if cpu := &s.Resources[dimensionCPU]; cpu.Limit > 0 {
-		cpu.Reserve = min(cpuReserveShare*cpu.Limit+min(growthHorizon*growth, maxReservedGrowth)*cpu.Used, cpu.Limit)
-	}
+// computeBudgetPrice returns the least price of a core at which a new feed of site buys no delay that its budget does not need.
+func (s *Snapshot) computeBudgetPrice(site *Site) float64 {
+	served := s.NewFeed.computeDemand(0)
+	addedCPU := s.predictUse(site, &s.NewFeed, served, formChunks)[dimensionCPU] - s.predictUse(site, &s.NewFeed, served, formParts)[dimensionCPU]
+	return floorSlack * (formParts.getFillTime() - formChunks.getFillTime()) / addedCPU
 }
 
 // predictNeededCPU returns the least CPU with which feed meets its budget, as far as any form does.
@@ -86,6 +99,10 @@ func (s *Snapshot) getMaxCPU(site *Site) float64 {
 func (p *Planner) updateEntryForms() {
 	for index, site := range p.plannedSites {
 		price := p.decision.getPrices(index)[dimensionCPU]
+		// Feeds start faster than the solver can price them, so the price of a burst applies before it begins.
+		if site.burstLoad > 1 {
+			price = max(price, site.burstLoad*p.snapshot.computeBudgetPrice(&site.Site))
+		}
 		site.cpuPrice.update(price, smoothingWeight)
 		site.cpuPrice.value = max(site.cpuPrice.value, price)
 		switch {
@@ -112,7 +129,7 @@ func (s *Snapshot) chooseEntryForms(site *Site, price float64) plan.EntryForms {
 		for budget := int64(0); budget <= maxEntryBudget; budget += entryBudgetStep {
 			best, leastCost := formFrames, math.Inf(1)
 			for _, form := range solverForms {
-				cost := form.getFillTime() + latePenalty*feed.predictLateShare(site, form, float64(budget)) + price*s.predictUse(site, &feed, served, form)[dimensionCPU]
+				cost := form.getFillTime() + feed.rateLateness(site, form, float64(budget)) + price*s.predictUse(site, &feed, served, form)[dimensionCPU]
 				if cost < leastCost {
 					best, leastCost = form, cost
 				}
@@ -140,7 +157,8 @@ func describeTypicalFeeds(site *Site, template Feed) map[string]Feed {
 			}
 		}
 	}
-	typical := map[string]Feed{}
+	template.Upstream = defaultUpstream
+	typical := map[string]Feed{"": template}
 	for region, feeds := range byRegion {
 		findMedian := func(getValue func(*Feed) float64) float64 {
 			values := make([]float64, len(feeds))

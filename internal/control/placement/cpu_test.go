@@ -3,9 +3,14 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/plan"
 )
 
 const worldRoundCount = 110
@@ -70,4 +75,48 @@ func TestResidualsFollowThePlayersOfASite(t *testing.T) {
 	require.InDelta(t, 0.2, table.getShareAbove(100), 0.02)
 	require.InDelta(t, 0.1, table.getShareAbove(1000), 0.02)
 	require.InDelta(t, 1, table.getShareAbove(-1000), 0.001)
+}
+
+func TestBurstOfJoinsDoesNotMakeASmallSiteGroupFrames(t *testing.T) {
+	t.Parallel()
+	countGroupedRounds := func(reportedChannelCount int) int {
+		const idleRoundCount = 5
+		workload := newCPUWorkload(0.7, "")
+		workload.channelCount, workload.viewerCount, workload.zipfExponent = 600, 750, 0.7
+		w := newCPUWorld(t, workload)
+		w.inputs.ChannelCount, w.round = reportedChannelCount, -idleRoundCount
+		return w.run(idleRoundCount + 40).groupedRounds
+	}
+	require.Zero(t, countGroupedRounds(600))
+	require.Greater(t, countGroupedRounds(0), 10, "the first feeds start in single frames")
+}
+
+func TestOnlyASiteThatCannotStreamABurstHasEntryFormsWhileIdle(t *testing.T) {
+	for _, test := range []struct {
+		cores                float64
+		channelCount         int
+		expectedChunkLengths []uint8
+	}{{0.5, 2000, []uint8{0, plan.WholeParts}}, {0.5, 50, []uint8{0, 0}}, {4, 100_000, []uint8{0, 0}}} {
+		workload := newCPUWorkload(1, "")
+		workload.viewerCount = 0
+		w := newCPUWorld(t, workload)
+		nodes := slices.Clone(w.inputs.Members.WithRole(cluster.RoleEdge))
+		nodes[0].Capacity.CPUCores = test.cores
+		w.inputs.Members, w.inputs.ChannelCount = cluster.NewMembers(cluster.Membership{Nodes: nodes}), test.channelCount
+		forms := w.run(5).plan.EntryForms[worldSite]
+		for index, budget := range []time.Duration{450 * time.Millisecond, cluster.DefaultBudget} {
+			assignment := forms.Apply(formFrames.withCap(0), &cluster.Channel{Budget: budget})
+			require.Equal(t, test.expectedChunkLengths[index], assignment.ChunkMilliseconds, "%+v, budget %v", test, budget)
+		}
+	}
+}
+
+func TestSingleFramesAreWorthMoreCloseToTheBudget(t *testing.T) {
+	site, feed := &Site{}, Feed{Channel: &Channel{}, Upstream: 200}
+	measureGain := func(slack float64) float64 {
+		budget := feed.predictPlayout(site, formParts).push + slack
+		return feed.rateLateness(site, formParts, budget) - feed.rateLateness(site, formFrames, budget)
+	}
+	require.Greater(t, measureGain(50), float64(partDuration))
+	require.Less(t, measureGain(1000), 1.0)
 }

@@ -97,7 +97,7 @@ func newCPUWorld(t testing.TB, workload cpuWorkload) *cpuWorld {
 		w.cores += w.capacityShare * w.computeCPU(mean, 1-math.Exp(-mean), 0, 0)
 	}
 	nodes := []cluster.Node{{Name: worldSite, Role: cluster.RoleEdge, Region: testRegion, Site: worldSite, Capacity: cluster.Capacity{CPUCores: w.cores}}}
-	w.inputs = Inputs{Members: cluster.NewMembers(cluster.Membership{Nodes: nodes}), FindChannel: func(id string) (*cluster.Channel, *Pin) { return byID[id], nil }}
+	w.inputs = Inputs{Members: cluster.NewMembers(cluster.Membership{Nodes: nodes}), ChannelCount: w.channelCount, FindChannel: func(id string) (*cluster.Channel, *Pin) { return byID[id], nil }}
 	var err error
 	w.planner, err = NewPlanner(w.now, testRegion, w.plan, w.settings)
 	require.NoError(t, err)

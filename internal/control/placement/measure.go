@@ -65,7 +65,7 @@ func (p *Planner) measure(now time.Time, inputs Inputs, result *RoundResult) {
 		regionalCPU.Base = max(regionalCPU.Base-site.calibrate(snapshot, weight), 0)
 		if growth := site.updateGrowth(); !p.testing.IsDisabled(SafeguardReserve) {
 			snapshot.setReserve(&site.Site, growth)
-			site.setCPUReserve(site.updateViewerGrowth())
+			site.updateCPUReserve(snapshot, inputs.ChannelCount)
 		}
 		snapshot.Sites, p.plannedSites = append(snapshot.Sites, site.Site), append(p.plannedSites, site)
 	}

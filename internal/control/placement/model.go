@@ -49,6 +49,9 @@ var defaultStageCosts = [plan.StageCount]float64{0, 4e-7, 8e-5, 1.7e-4}
 const (
 	// latePenalty makes any video within the budget better than late video.
 	latePenalty = 4000
+	// With riseProbability, a feed's delay rises before a move could follow, by an exponential amount
+	// with the mean meanRise. So spare CPU time goes first to the feeds that are closest to their budgets.
+	riseProbability, meanRise = 0.2, 150
 	// audioOnlyPenalty makes late video better than none.
 	audioOnlyPenalty = 10000
 	// qualityPenalty is charged for each halving of the bitrate by a cap, so two
@@ -217,6 +220,13 @@ func (f *Feed) predictLateShare(site *Site, form Form, budget float64) float64 {
 	return share
 }
 
+// rateLateness returns the cost for one viewer of exceeding budget in form, now or after a rise of the delay.
+func (f *Feed) rateLateness(site *Site, form Form, budget float64) float64 {
+	share := f.predictLateShare(site, form, budget)
+	slack := max(budget-f.predictPlayout(site, form).push, 0)
+	return latePenalty * (share + (1-share)*riseProbability*math.Exp(-slack/meanRise))
+}
+
 // computeLateShare returns the fraction of viewers whose delay exceeds budget.
 func (p playout) computeLateShare(budget float64) (share float64) {
 	if p.push > budget {
@@ -248,7 +258,7 @@ func (s *Snapshot) evaluateOption(site *Site, feed *Feed, current, served demand
 	// Only the delay that the best form would not have is a cost.
 	viewerCost := (1-feed.HLSShare)*(form.getFillTime()-frameDuration) + served.capPenalty
 	if assignment.RenditionCap < plan.AudioOnly {
-		viewerCost += latePenalty * feed.predictLateShare(site, form, budget)
+		viewerCost += feed.rateLateness(site, form, budget)
 	}
 	option.Cost = weight*viewerCost + option.Use.Dot(&floorPrices)
 	if isMove {

@@ -69,6 +69,8 @@ func (r Reservation) isInEffect(now time.Time) bool {
 type Inputs struct {
 	Members *cluster.Members
 	Policy  Policy
+	// ChannelCount is at least the number of the cluster's channels, live or not.
+	ChannelCount int
 	// FindChannel returns a channel's record and its pin, which may be nil.
 	FindChannel func(id string) (*cluster.Channel, *Pin)
 }

@@ -38,6 +38,9 @@ type siteState struct {
 	residuals  residualCounts
 	// viewerCount follows Viewers.Used.
 	viewerCount average
+	// burstLoad is the CPU time that the site would need to stream the feeds of a burst of joins, over what
+	// it may plan. It is 0 while the site has an audience that does not grow.
+	burstLoad float64
 	// entryRule is nil if new feeds start without a cap.
 	entryRule *plan.EntryRule
 	// isScarce is true if new feeds cannot all start without a cap.

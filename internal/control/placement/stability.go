@@ -171,7 +171,9 @@ func (p *Planner) moveTowardTargets(now time.Time, result *RoundResult) {
 			// No budget is worth the CPU time whose lack would delay every channel.
 			exceedsCPU := p.strategy != StrategyAllEdge && getForm(next.target) != getForm(feed.Current) &&
 				next.change[dimensionCPU] > max(p.snapshot.getMaxCPU(&site.Site)-p.decision.getCurrentCPU(next.site), 0)
-			if !exceedsCPU && (!mayWait || p.decision.hasRoom(next)) {
+			// The dwell time would keep the CPU time from the budgets of an audience that is still arriving.
+			isPremature := next.reason == ReasonDelay && site.burstLoad > 1
+			if !exceedsCPU && !isPremature && (!mayWait || p.decision.hasRoom(next)) {
 				p.decision.addUse(next)
 				p.moveFeed(now, site, feed, next.target, next.reason, result)
 			}

@@ -91,8 +91,9 @@ func readInputs(env *service.Environment) placement.Inputs {
 		policy.Reservations[index].Start, policy.Reservations[index].End = reservation.Start.Add(offset), reservation.End.Add(offset)
 	}
 	return placement.Inputs{
-		Members: env.Directory.Members(),
-		Policy:  policy,
+		Members:      env.Directory.Members(),
+		Policy:       policy,
+		ChannelCount: env.Directory.CountRecords(),
 		FindChannel: func(id string) (*cluster.Channel, *placement.Pin) {
 			channel, _ := env.Directory.FindChannel(id)
 			return channel, readSetting[*placement.Pin](env, formatPinKey(id))
