@@ -36,3 +36,14 @@ hls.js still lost over 1 s of audio in 7 of 12 runs at 1 to 4 fps in Chromium, w
 | 4 fps | No silence, 36 pictures | No silence, 40 pictures |
 
 At 1 fps a picture is presented up to 4 s after it is decoded, and a playlist spans at most 4 s, which probably leaves a stock player no position to start at. Two clean runs at 4 fps do not outweigh the earlier series, which lost audio there too, so the mark stays. A rendition without B-frames needs a transcoder.
+
+**A third series**, with the mark ignored and audio interleaved every 50 ms, on two cores. Each row has two runs with the page's settings and two with hls.js's defaults.
+
+| Frame rate | Longest silence in each run |
+|---|---|
+| 1 fps | 14.0, 6.1, 14.0 and 6.0 s |
+| 2 fps | 0, 5.0, 0 and 0 s |
+| 3 fps | 1.2, 0, 11.0 and 0 s |
+| 4 fps | 0 in all four |
+
+Without the mark, 7 of the 12 runs below 4 fps lost over 1 s of audio, so the slate remains the better result. Moving the limit from 5 to 4 fps would pass the expected-failure test, which uses 4 fps, and leave the bug as it is below that. It was not done.
