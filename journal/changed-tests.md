@@ -77,3 +77,21 @@ A tester, a model, read the changes to existing tests and to the checker. These 
 | `TestLateRenditionsTakeTheirRanks…` | Ranks may take a keyframe interval for each rendition. It is stricter on loss |
 | The flapping-link tests of placement | They flap forms, and no longer renditions |
 | [Two browser tests](browser-tests-on-slow-machines.md) | The seller's audio count, and hls.js at 1 fps |
+
+## For a CI that does not depend on the machine's pauses
+
+A tester, a model, read the changes to existing tests and to the checker after commit 0ddc6245. It wrote none of them and did not run them.
+
+| Test | Was the original wrong? | Verdict |
+|---|---|---|
+| `TestSmokeScenarioPassesAndItsHistoryGivesTheSameReport` | In part: the load generator's lag also measures the machine | **Looser:** without `-measure`, a slow generator no longer fails it. The scenario, its thresholds and every promise are still required |
+| Expected failures and planted bugs | No | **Less coverage in `.ci/run`:** only `.ci/known-bugs` runs them. No expected failure could fail CI, but a planted bug that went undetected did. The bodies are unchanged |
+| `TestStockPlayersShowTheHost`, video.js | Yes: Chromium's fake audio device loses time when it lacks CPU | Same assertions, but a **weaker input:** the page plays faster to regain that time, which a stock page does not |
+| `TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge` | Yes: it counted the join's silence | The limit on silence is the same. **Slightly looser:** the state may return to `playing` later than 3 s |
+| `TestSellerSurvivesTheLossOfTheOriginsSite` | Yes: an origin may move after a pause | As strict on the failover. It no longer checks that the origin is in the channel's region |
+| `TestPlayerShowsOpenGOPsWithABPyramid` | Yes: its 4 s included the join | As strict on open GOPs. It no longer bounds the join |
+| `TestChromiumPublishesByWHIP`, `TestSellerSwitchesDevicesMutesAndHidesThePage` | Yes: the microphone dropped samples, and the muted time was assumed | As strict |
+| `TestAccessIsWithdrawnWhileAnEdgeIsCutOff`, `TestFFmpegKeepsAudioWhileVideoIsLost` | Yes: they could start before the show | As strict |
+| Two property tests, and `TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource` | No | Same assertions, with a fixed seed, and with the cases in turn |
+| The checker's `P3.skip` and `P3.gap_cause` | They accepted too much, as the previous section says | Stricter |
+| `TestUplinkJitterWithoutACapDelaysVideoByUnderOneSecond`, the check of capture order | No | Stricter: an ordinary test with two more cases, and no tolerance of 1 ms |
