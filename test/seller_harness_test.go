@@ -40,9 +40,10 @@ type sellerChannel struct {
 }
 
 // createSellerChannel creates the channel "show" in region east, with settings.
+// It has no derived renditions, in which the pictures' barcode cannot be read.
 func createSellerChannel(t *testing.T, running *launcher.Cluster, settings map[string]any) (channel sellerChannel) {
 	t.Helper()
-	settings["id"], settings["region"] = "show", "east"
+	settings["id"], settings["region"], settings["transcode"] = "show", "east", "off"
 	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels", settings, &channel))
 	return channel
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -98,7 +99,8 @@ func TestStockPlayersShowTheHost(t *testing.T) {
 	createChannel(t, running, "keyframes-2s", "east")
 	require.NoError(t, running.CallAPI(t.Context(), http.MethodDelete, "/v1/channels/keyframes-2s", nil, nil))
 	for _, interval := range chooseLength([]time.Duration{time.Second, 2 * time.Second}, []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8333 * time.Millisecond}) {
-		channel := createChannel(t, running, "keyframes-"+strings.ReplaceAll(interval.String(), ".", "_"), "east")
+		// The barcode cannot be read in a derived rendition, which one player's pause would start for all.
+		channel := createTranscodedChannel(t, running, "keyframes-"+strings.ReplaceAll(interval.String(), ".", "_"), cluster.TranscodeOff)
 		startHost(t, running, channel, func(options *host.Options) {
 			options.Source.VideoBitrates, options.Source.KeyframeInterval = []int{1_200_000, 800_000, 400_000}[:*renditionCount], interval
 		})
