@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 	"github.com/sobel-market/livedge/internal/testbed/savedshow"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -150,4 +151,19 @@ func TestEndlessBroadcastIsDividedIntoShows(t *testing.T) {
 	require.Len(t, shows.Shows, 2)
 	require.Equal(t, Span{10, 20}, shows.Shows[1].Span)
 	require.WithinDuration(t, shows.Shows[0].End, shows.Shows[1].Start, 50*time.Millisecond)
+}
+
+func TestLateFramesOfAReplacedHostKeepTheirPositionsUntilTheNextSession(t *testing.T) {
+	newRun := func(start, first, last time.Duration, isBacklog bool) *recording.Run {
+		return &recording.Run{Record: &media.IndexRecord{}, IsBacklog: isBacklog, BacklogRange: media.BacklogRange{
+			Session: uint64(firstStart.Add(start).UnixMicro()), Track: media.TrackAudio, Count: 30, FirstDecodeTime: first, LastDecodeTime: last,
+		}}
+	}
+	timeline := newTimeline(0, firstStart)
+	timeline.addRun(newRun(0, 0, 3*time.Second, false), true)
+	timeline.addRun(newRun(5*time.Second, 2*time.Second, 3*time.Second, false), true)
+	timeline.addRun(newRun(0, 4*time.Second, 6*time.Second, true), true)
+	require.InDelta(t, firstPosition+4900*time.Millisecond, timeline.Periods.GetPosition(0, 4900*time.Millisecond), float64(time.Millisecond))
+	require.InDelta(t, firstPosition+5*time.Second, timeline.Periods.GetPosition(0, 6*time.Second), float64(time.Millisecond), "the overlap is compressed")
+	require.InDelta(t, firstPosition+5100*time.Millisecond, timeline.Periods.GetPosition(1, 100*time.Millisecond), float64(time.Millisecond))
 }

@@ -84,6 +84,8 @@ type Period struct {
 	// Start is the period's least position, and the limit of the one before it. Where two hosts
 	// overlap, late frames beyond a limit are put at it.
 	Start time.Duration `json:"start"`
+	// MaxStart is how far late frames of the period before may raise Start: to the session's start, or its first frame if that is earlier.
+	MaxStart time.Duration `json:"max_start,omitempty"`
 	// CaptureOffset is that of the latest frames.
 	CaptureOffset time.Duration `json:"capture_offset"`
 	// EndDecodeTime is just after that of its last frame.
@@ -253,7 +255,8 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 		period.Start = 0
 	} else if !hasSession {
 		// The time before the session's start is left for the late frames of the previous one.
-		period.Start = max(t.End, position-max(run.FirstDecodeTime+run.CaptureOffset, 0)-settleDuration)
+		period.MaxStart = position - max(run.FirstDecodeTime+run.CaptureOffset, 0)
+		period.Start = max(t.End, period.MaxStart-settleDuration)
 	}
 	t.Periods = append(t.Periods, period)
 	return last + 1
@@ -262,8 +265,13 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 // addRun adds frames. isLatest is true if the show is that of their entry.
 func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 	entry, index := &run.Record.Entry, t.requirePeriod(run)
+	if index+1 < len(t.Periods) {
+		next := &t.Periods[index+1]
+		next.Start = max(next.Start, min(run.LastDecodeTime+t.Periods[index].Shift+defaultFrameDuration, next.MaxStart))
+	}
 	limit := t.End + closeDelay
 	first, last := min(t.Periods.GetPosition(index, run.FirstDecodeTime), limit), min(t.Periods.GetPosition(index, run.LastDecodeTime), limit)
+	t.Periods[index].MaxStart = min(t.Periods[index].MaxStart, first)
 	t.Periods[index].EndDecodeTime = max(t.Periods[index].EndDecodeTime, run.LastDecodeTime+1)
 	if !run.IsBacklog && isLatest {
 		t.Periods[index].CaptureOffset = run.CaptureOffset
