@@ -36,3 +36,7 @@ Two clients with one address, token and user agent count as one. Nor can a node 
 ## A lifecycle rule made recordings fail for ever
 
 The tester, a model, removed a channel's oldest show from the store. Its replay and every recording without `from` then answered 503, because a missing file could be a directory that is not mounted. A missing file now counts as expired if the store has the channel's list of shows or its latest show, which such a rule removes last. Test: `TestShowThatALifecycleRuleRemovedCountsAsExpired`.
+
+## A replaced host's last pictures were early
+
+Seeds 233 and 780 of `test/frames` showed it. A period reserved the second before its session for frames with earlier capture times, and the previous host's late frames were compressed at that limit. They now take that second unless the new session already has a frame in it. 800 seeds pass. Test: `TestLateFramesOfAReplacedHostKeepTheirPositionsUntilTheNextSession`.
