@@ -55,8 +55,19 @@ An edge needs 72 to 82 MB for 500,000 channels. **The benchmark has not run with
 | Each change of the membership would have visited every channel in one tick of the hub | One page a tick |
 | An edge kept a time for every ended channel | Only for those that ended in the last minutes |
 
+### Regional nodes
+
+`BenchmarkDirectory/idle` with 500,000 channels, one run each. The last two ran on three cores of an Intel Xeon:
+
+| Change | Regional node |
+|---|--:|
+| None | 2,122 MB |
+| The replica keeps only the revision and the generations of a channel that it does not hold, and services unpack one record at a time | 1,590 MB |
+| The saved directory is also written and loaded in pages | 270 MB |
+
+We had guessed that the first change would be enough. A profile with 100,000 channels then showed only 36 MB of live heap. The rest was the peak of the file's rewrite, which unpacked and encoded every record at once. For each channel, about 130 bytes remain in the directory and 70 in the replica's map, and the collector's headroom is on top. The memory after a restart from the file was not measured.
+
 ## Not solved
 
-- **A regional node keeps every record that is not deleted decoded**, and several of its services list all channels at its start. That took 2.1 GB.
 - **An idle channel costs each replica** about 6.5 kB and 6 µs a second. With 20,000 on a node, a key replacement took 2.3 times as long as in an empty cluster, 10 to 25 s after the shows had begun. The cause was not examined. 500,000 channels would need streams that are dormant until a host arrives.
 - The registry encodes its snapshot in one step, during which it answers nothing. That was not measured.

@@ -134,3 +134,20 @@ A `rolling-restart` under 49% steal had [ended with 102,497 frames unacknowledge
 | Whole parts | 0 of 267,955 | 108 s at most | 6, with at most 40% |
 
 The cluster recovers either way, and nothing was changed for it. The later seconds coincide with the scenario's restarts on a machine with steal of its own.
+
+## The last runs
+
+Three runs of each scenario at e7c86ec9, side by side on an idle 32-core machine whose memory had been written to before. 12 of 15 passed, and the one run of `recovery-busy-nodes`. [The manual](../docs/guarantees.md#recovery-under-load) has the table. The load before the fault was not measured again.
+
+No viewers were late from the 23rd second on, which supports the guess about the machine's memory. Every failure was `P4.silence`: 1 viewer after a partition, and 25 and 3 after a pause, with 2.4 to 2.8 s.
+
+We traced two viewers of a `recovery-pause` with 16 channels and 0.2 cores a node, on three busy cores. Times are from the end of the pause:
+
+| Step | First viewer | Second viewer |
+|---|--:|--:|
+| The host's first frame that is live again was captured at | 0.74 s | 0.72 s |
+| The first entries reach the viewer, all at once | 1.40 s | 1.75 s |
+| Filler among them, before that frame | 0.69 s | 0.68 s |
+| Counted silence | 2.05 s | 2.42 s |
+
+The silence equals the second and third rows together: the player starts at the oldest entry that it gets, and so plays the filler although the host's audio is already in its buffer. The second row is the time in which paused nodes reconnect their hosts, replicas and edges on a fraction of a core, and was not divided further. Skipping leading filler would have brought both under 2 s. It changes where every player resumes, and was not built.

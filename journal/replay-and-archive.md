@@ -65,3 +65,15 @@ Keeping the first scan's records in memory would save up to three scans of the i
 ## A playlist that went back
 
 A tester, a model, paused a channel's first replica for 12 s. For a second after it resumed, it listed 2 or 3 fewer segments than another replica had, because its own log did not yet know that it was behind. Each listing of a running show now confirms the log's end with the replicas, and concurrent requests share one scan. Confirming only once a second was rejected, because two replicas could then still differ by a segment. `TestReplayPlaylistDoesNotShrinkWhenAPausedReplicaResumes` failed in 2 of 3 runs before, and in none of 3 after.
+
+## Memory still grows with a show
+
+The target was no growth, and a two-hour show takes 285 KiB on each replica: 162 bytes for each of 1,800 segments. It is bounded at a computed 3.4 MB, because a show is divided after 24 hours.
+
+The playlist of a running show names every segment, at 78 bytes each, so serving one rendition's takes 137 KiB by itself. The part log keeps 2 MB for each channel and hour of retention, which is 14 times the catalog.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Move settled segments to the archive | A running show's replay would then need the store, and a cluster without one gains nothing |
+| Keep them in a file | Each playlist request, once a second, would read and decode it |
+| Pack them to about 16 bytes | It still grows, and changes the stored format to save 7% of a channel's index memory |

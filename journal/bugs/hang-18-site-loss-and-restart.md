@@ -52,3 +52,11 @@ The show continues in a new generation, and single parts stay readable. An unkno
 | Serve ranges that end well before a's last entry | After a backward clock step, c's entries can be in such a range. The absence of a part also needs two replicas, so a range with a hold entry would still fail |
 | A witness in the machine's memory, such as a file on tmpfs with the position of the last flush | It would prove an intact disk after the crash of a process, and not after a reboot. It must also vouch for what no disk has: exclusions, seals and the list of missing slots. That is a second way for a node to regain its vote, where a mistake loses acknowledged media, to replace a 503 |
 | Exclude a silent replica after 3 s | The window shrinks to 5 s, and the expected failure stays. Every restart and short partition would exchange a snapshot of each stream, during the failover |
+
+A later attempt examined three more options, by reasoning, and built none:
+
+| Option | Why not |
+|---|---|
+| The edges state the last entry that they served | b and c can save entries for a channel without viewers, and an edge may be behind the same partition |
+| The show catalog vouches for the log's end | It is copied after the fact, so it is as old as b's disk may be |
+| Serve what a and b have as a [provisional](../../docs/reference/api.md#provisional-answers) recording | That mark promises that no host was acknowledged for what can change. Here acknowledged bids could be missing from the evidence for a dispute. An operator who knows that c is gone already gets that answer by removing c |
