@@ -122,8 +122,16 @@ func (r *route) shouldSeekVideo(c *candidate) bool {
 	// What the primary itself lacks is most likely behind the region's links, and worth that risk only to have video at all.
 	primary := r.primary.peer.verdict.Load()
 	hasNoVideo := !r.noVideoSince.IsZero() && r.stream.now.Sub(r.noVideoSince) >= 4*confirmationTime
-	return (hasNoVideo || duration >= 2*confirmationTime && primary.shedsInbound()) &&
+	return (hasNoVideo || duration >= 2*confirmationTime && r.isLastLinkShedding()) &&
 		c.peer.verdict.Load().lastingQueue <= max(primary.lastingQueue/2, queueMargin)
+}
+
+// isLastLinkShedding reports whether the link that brings the stream to this node sheds video.
+// For a relay that its own replica feeds, that is the link from another replica.
+func (r *route) isLastLinkShedding() bool {
+	return slices.ContainsFunc(r.candidates, func(c candidate) bool {
+		return (c.peer == r.primary.peer || r.primary.peer.isSelf()) && c.peer.verdict.Load().shedsInbound()
+	})
 }
 
 // suspectsOwnerLinks reports whether another node of the site is the primary and lacks video, although the plan allows

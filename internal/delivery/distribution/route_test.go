@@ -130,6 +130,24 @@ func TestRelayLeavesAFollowerThatIsCutOffFromTheOrigin(t *testing.T) {
 	})
 }
 
+func TestRelayLeavesItsOwnReplicaBehindANarrowLinkFromTheOrigin(t *testing.T) {
+	simulateForms(t, 1, []form{formParts}, func(s *simulation) {
+		h := s.startHost(testChannel)
+		v := s.startViewer("b-edge-0", testChannel, topDemand)
+		time.Sleep(5 * time.Second)
+		h.missesTopTrack.Store(true)
+		s.updateLink("a-0", "b-0", func(link *simulatedLink) { link.videoBitsPerSecond = 100_000 })
+		for range 20 {
+			// Replication is not simulated, so its demand is reported here.
+			priority := newVideoPriority(bandLive, topTrack, allTracks, 0).toTransport()
+			s.hubs[TierReplica]["a-0"].Network.ReportDemand("b-0", priority, partSizes[topTrack])
+			time.Sleep(partDuration)
+		}
+		require.Equal(s.t, "c-0", s.getPrimary(TierRelay, "b-0"))
+		require.Equal(s.t, allTracks, v.Available())
+	})
+}
+
 func TestEdgeLeavesARegionThatIsCutOffFromTheReplicas(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
 		h := s.startHost(testChannel)

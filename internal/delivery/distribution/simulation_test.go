@@ -211,9 +211,9 @@ type host struct {
 	origin     atomic.Int32
 	generation atomic.Uint32
 	// missedCount is the number of further parts that replica b-0 misses, and
-	// missesVideo makes it miss all video.
-	missedCount atomic.Int32
-	missesVideo atomic.Bool
+	// missesVideo makes it miss all video, and missesTopTrack the parts of that rendition.
+	missedCount                 atomic.Int32
+	missesVideo, missesTopTrack atomic.Bool
 	// stalledReplica is the name of a follower that saves no part, or nil. Each
 	// entry tells it that the one before is saved.
 	stalledReplica atomic.Pointer[string]
@@ -312,6 +312,8 @@ func (h *host) publishPart(ctx context.Context, index uint64) bool {
 			continue
 		} else if name == "b-0" && h.missesVideo.Load() {
 			parts = parts[:1]
+		} else if name == "b-0" && h.missesTopTrack.Load() {
+			parts = slices.DeleteFunc(slices.Clone(parts), func(part media.Part) bool { return part.Track == topTrack })
 		}
 		go func() {
 			burstInterval := time.Duration(h.burstInterval.Load())
