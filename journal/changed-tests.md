@@ -70,7 +70,7 @@ A tester, a model, read the changes to existing tests and to the checker. These 
 |---|---|
 | The checker's `P3.skip` | It accepts missing frames just before a show's end, and after filler in a chunk up to the next part. That second case was inferred from a run on many machines, and not reproduced. It first accepted a jump of any length |
 | The checker's `P3.gap_cause` | Any signalled gap of a derived track is explained |
-| `sobel-reduced.yaml` | The 31,250 viewers of the lost edge site take whole parts |
+| `sobel-reduced.yaml` | The 31,840 viewers of the lost edge site take whole parts |
 | `scarce-cpu.yaml` | A new workload, with a tenth of the read-back. Its limits on lateness were set after the run |
 | `TestEdgeStepsDownWithoutARequest` | Whole parts over the model of TCP may have 2 late samples, and had 1 |
 | `TestChromiumPublishesByWHIP` | Two layers may have discontinuities, because Chromium drops its top layer on slow cores |

@@ -20,7 +20,7 @@ channels:
 viewers:
   - name: push
     protocol: push-single
-    count: 1318750
+    count: 1318160
     sites: [washington, dallas, frankfurt, sao-paulo, sydney, seoul, sapporo, fukuoka, taipei, nagoya, busan]
     ramp: 50s
     session_length: 60s
@@ -30,7 +30,7 @@ viewers:
       - {at: 58s, over: 10s, for: 14s, share: 0.3334, action: switch, channel: flash}
       - {at: 117s, over: 10s, share: 0.19, action: switch}
   # These viewers leave their machine when Osaka is lost, and its network cannot carry a packet for each frame.
-  - {name: osaka, protocol: push-single, whole_parts: true, count: 31250, sites: [osaka], ramp: 50s, session_length: 60s, channels: [shows], popularity: *popularity, events: *events}
+  - {name: osaka, protocol: push-single, whole_parts: true, count: 31840, sites: [osaka], ramp: 50s, session_length: 60s, channels: [shows], popularity: *popularity, events: *events}
   - {name: hls, protocol: hls, count: 150000, ramp: 50s, session_length: 60s, channels: [shows], popularity: *popularity, events: *events}
 faults:
   - {at: 85s, for: 20s, kind: degrade, target: region/sao-paulo, audio_multiple: 2}

@@ -1,5 +1,5 @@
 # Sobel Market's cluster for 256 machines of 8 cores: 6 regions and 40 edge sites, whose
-# machines also run their viewers. Osaka, which sobel-reduced.yaml loses, has twice the
+# machines also run their viewers. Osaka, which sobel-reduced.yaml loses, has more
 # machines for its audience, because those viewers then need the network, and the rest of
 # its region has room for them. The round trips between regions are those of six-regions.yaml.
 regions:
@@ -33,13 +33,13 @@ sites:
   - {name: toronto, region: washington, nodes: 5, viewer_share: 5, round_trip_ms: 20}
   - {name: montreal, region: washington, nodes: 6, viewer_share: 6, round_trip_ms: 24}
   - {name: charlotte, region: washington, nodes: 5, viewer_share: 5, round_trip_ms: 12}
-  - {name: detroit, region: washington, nodes: 6, viewer_share: 6, round_trip_ms: 22}
+  - {name: detroit, region: washington, nodes: 5, viewer_share: 5, round_trip_ms: 22}
   - {name: chicago, region: dallas, nodes: 5, viewer_share: 5, round_trip_ms: 8}
   - {name: los-angeles, region: dallas, nodes: 6, viewer_share: 6, round_trip_ms: 28}
   - {name: seattle, region: dallas, nodes: 5, viewer_share: 5, round_trip_ms: 14}
   - {name: denver, region: dallas, nodes: 6, viewer_share: 6, round_trip_ms: 18}
   - {name: san-jose, region: dallas, nodes: 5, viewer_share: 5, round_trip_ms: 20}
-  - {name: houston, region: dallas, nodes: 6, viewer_share: 6, round_trip_ms: 24}
+  - {name: houston, region: dallas, nodes: 5, viewer_share: 5, round_trip_ms: 24}
   - {name: mexico-city, region: dallas, nodes: 5, viewer_share: 5, round_trip_ms: 12}
   - {name: london, region: frankfurt, nodes: 6, viewer_share: 6, round_trip_ms: 8}
   - {name: madrid, region: frankfurt, nodes: 5, viewer_share: 5, round_trip_ms: 28}
@@ -47,9 +47,9 @@ sites:
   - {name: amsterdam, region: frankfurt, nodes: 5, viewer_share: 5, round_trip_ms: 18}
   - {name: milan, region: frankfurt, nodes: 6, viewer_share: 6, round_trip_ms: 20}
   - {name: warsaw, region: frankfurt, nodes: 5, viewer_share: 5, round_trip_ms: 24}
-  - {name: stockholm, region: frankfurt, nodes: 6, viewer_share: 6, round_trip_ms: 12}
+  - {name: stockholm, region: frankfurt, nodes: 5, viewer_share: 5, round_trip_ms: 12}
   - {name: vienna, region: frankfurt, nodes: 5, viewer_share: 5, round_trip_ms: 22}
-  - {name: osaka, region: tokyo, nodes: 10, viewer_share: 5, round_trip_ms: 8}
+  - {name: osaka, region: tokyo, nodes: 8, viewer_share: 5, round_trip_ms: 8}
   - {name: seoul, region: tokyo, nodes: 6, viewer_share: 5, round_trip_ms: 28}
   - {name: sapporo, region: tokyo, nodes: 6, viewer_share: 5, round_trip_ms: 14}
   - {name: fukuoka, region: tokyo, nodes: 6, viewer_share: 5, round_trip_ms: 18}
@@ -60,7 +60,7 @@ sites:
   - {name: buenos-aires, region: sao-paulo, nodes: 5, viewer_share: 5, round_trip_ms: 28}
   - {name: brasilia, region: sao-paulo, nodes: 6, viewer_share: 6, round_trip_ms: 14}
   - {name: porto-alegre, region: sao-paulo, nodes: 5, viewer_share: 5, round_trip_ms: 18}
-  - {name: montevideo, region: sao-paulo, nodes: 6, viewer_share: 6, round_trip_ms: 20}
+  - {name: montevideo, region: sao-paulo, nodes: 5, viewer_share: 5, round_trip_ms: 20}
   - {name: melbourne, region: sydney, nodes: 5, viewer_share: 5, round_trip_ms: 8}
   - {name: auckland, region: sydney, nodes: 6, viewer_share: 6, round_trip_ms: 28}
   - {name: brisbane, region: sydney, nodes: 5, viewer_share: 5, round_trip_ms: 14}
