@@ -35,6 +35,7 @@ Runs A to M had the rule that lengthened chunks on a busy machine, and machines 
 1. **With twice the edge machines, so that none is near saturation, is `sobel-tenth.yaml` without violations, apart from measured pauses of machines?**
 2. **Is it so with whole parts and 6,600 viewers on a machine?** That is the lowest density at which 1.5 million fit the 2,048 vCPUs that we can get. If so, the full run follows.
 3. **Where does the time go at full size, and does any check of content fail there?** The rehearsals were not clean, so violations from saturated machines are expected. Only the full run has 40 sites on each relay and 500,000 viewers on one channel.
+4. **Question 1 again, with 2,000 viewers on a machine**, since twice the machines still saturated. Only a run with streaming can show whether the misaligned video of that run is fixed.
 
 ## What they found
 
