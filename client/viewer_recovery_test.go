@@ -240,3 +240,19 @@ func TestTopRenditionReturnsWithinFiveSecondsOfItsLastLateKeyframe(t *testing.T)
 		assert.Less(t, gap, mockPartDuration, "a step up that fails interrupts no video")
 	}, client.ProtocolHLS)
 }
+
+func TestHLSViewerLeavesAudioOnlyAfterItsRoundTripHasGrown(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.lastMile.SetProfile(newLastMileProfile(20))
+		v.play(5 * time.Second)
+		v.lastMile.SetProfile(newLastMileProfile(0.3))
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, client.RungAudioOnly, v.viewer.Status().Rung)
+		// A move to a distant edge has the same effect.
+		distant := newLastMileProfile(20)
+		distant.Delay = emulator.Duration(130 * time.Millisecond)
+		v.lastMile.SetProfile(distant)
+		v.finish(10 * time.Second)
+		assert.WithinDuration(t, v.audio[len(v.audio)-1].End, v.video[len(v.video)-1].End, time.Second)
+	}, client.ProtocolHLS)
+}

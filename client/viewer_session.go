@@ -195,12 +195,16 @@ func (v *Viewer) refreshSession(conn *httpconn.Conn, edgeURL, target string) {
 func (v *Viewer) probe(edgeURL string, track Track, index uint64, timeout time.Duration) {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	defer time.AfterFunc(timeout, cancel).Stop()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
 	meter := transferMeter{viewer: v}
 	report := ViewerResponse{EdgeURL: edgeURL, Kind: ViewerRequestProbe, Reconnect: true, Track: track, Index: index, Requested: time.Now()}
 	conn, err := v.requester.dial(ctx, report)
 	var result transfer
 	if err == nil {
+		// timeout has the lowest round trip so far, but the viewer may have moved to a farther edge. The dial took the present one.
+		roundTrip := time.Since(report.Requested)
+		timer.Reset(max(timeout-roundTrip, probeTimeout+roundTrip))
 		conn.OnRead = meter.observeRead
 		conn.QueueGet(v.requester.channelPath, hls.PartURI(track, index))
 		var response *httpconn.Response
