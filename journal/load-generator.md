@@ -41,4 +41,6 @@ The workload is 3,500 `push-single` and 390 LL-HLS viewers of 200 channels at 2%
 
 That is 15% in all. What remains is flat. The kernel has 27%, and no function has more than 2.5%. The top ones are the first to touch a viewer's state after 200 ms, so the cost is cache and TLB misses. An LL-HLS viewer costs 4.7 times as much as a push viewer. Going much lower needs one event loop with the state of all viewers in arrays, which would no longer be the public client.
 
+With streaming, at 20 writes a second, a viewer costs 0.6 ms a second on a Xeon, and its edge 0.3 ms. The profile is as flat: the kernel has 24%, the checker 8%, reading stamps 7%, and no function more than 2.1%. We changed nothing in the client for that. The gains were elsewhere: [half the writes at a low bitrate, and odd ports](scale-with-streaming.md#runs-n-to-s). With both, a viewer with whole parts costs 0.3 ms on the machines of the full run.
+
 A viewer behind a capped or lossy last mile costs about 3 ms a second at full payload, and one behind a plain delay about 1 ms. `load.EstimateViewerCores` uses these figures to keep a process at 2.5 cores ([viewer-ladder.md](viewer-ladder.md#the-scenario-at-full-size)).

@@ -37,7 +37,35 @@ Runs A to M had the rule that lengthened chunks on a busy machine, and machines 
 3. **Where does the time go at full size, and does any check of content fail there?** The rehearsals were not clean, so violations from saturated machines are expected. Only the full run has 40 sites on each relay and 500,000 viewers on one channel.
 4. **Question 1 again, with 2,000 viewers on a machine**, since twice the machines still saturated. Only a run with streaming can show whether the misaligned video of that run is fixed.
 
-## What they found
+## Runs N to S
+
+Each lasted 200 s, with 2,000 channels. The binaries kept more examples of violations than the committed checker does, and were otherwise unchanged. N and P shared their machines: N left out the slowest 8 of 74, and P kept the 47 with the least steal. The others took the machines as they came.
+
+| Run | Commit | Viewers | Edge machines | Their mean use and steal | Out of budget | Violations | Valid |
+|---|---|---|--:|---|--:|--:|---|
+| N | `7243b6c7` | 150,000 streaming | 42 | 78%, 16% | 11.1% | 1.3 million | No: out of ports |
+| P | With odd ports | 150,000 whole parts | 23 | 78%, 12% | 9.9% | 1.3 million | No: a handover found its port closed |
+| Q | With one write a part | 150,000 whole parts | 23 | 72%, 16% | 4.3% | 562,000 | No: the generators lagged |
+| R | `e7c86ec9` | 1.5 million whole parts | 221 | 53%, 9% | 1.71% | 2.0 million | No: sessions started late |
+| S | `0c59f176` | 150,000 streaming | 75 | 46%, 6% | 0.76% | 71,504 | Yes |
+
+No rehearsal before R was clean. We ran it all the same, for [the table of where the time goes](where-the-time-goes.md).
+
+| Found | Evidence | Change |
+|---|---|---|
+| `connect` scanned 8,192 even ports once they were taken (N) | 6% of all samples of a machine. Alone, 328 µs a connection | The generator uses odd ports too: 21 µs. The machines keep fewer sockets in `TIME_WAIT` |
+| Each whole part took two writes, 10 ms apart (P) | 25 packets a second for each viewer on loopback. At 85 kbit/s the edge's window was 956 bytes, less than an entry with its audio | A steady path's window is at least 4 KiB, which gives 5 writes a second in place of 10. It changes nothing above 364 kbit/s. From P to Q, with the limit of two threads for a generator, edges fell from 44 to 39 cores and generators from 59 to 52, on other machines and with fewer refused viewers |
+| Video was 3.6 to 4.6 s out of sync with audio on six channels (N) | Each time, a show returned to its region and its host arrived 3.7 s late | A hold now lasts past the earlier origin's chunks. Only a unit test shows the fix: no host was late in S |
+| A starved machine with hosts causes gaps at every site (Q) | The bursts at a healthy site were on the channels of the region whose hosts' machine had over 60% steal | Two such machines for each region |
+
+**S** had 55 violations in the first 48 s, on the channels of a regional machine with 51% steal. From then on, one regional machine in Dallas lost 61% of its time. Of the 5,618 later gaps that the checker kept, 64% are on channels with their origin there, and 22% on those of one node in Washington, which we take for its partner. The first 7 s after the loss of the sites have one violation. These are the product's, as far as we can tell:
+
+- 1,330 violations during the cap, mostly silences of 2.0 to 2.5 s in its first 7 s. One edge machine of the region had 50% steal then, but viewers on other machines had them too.
+- Three LL-HLS viewers had no video for 16 to 53 s with a path, after the cap.
+- Two viewers each got one video frame twice, in the first part of an origin that had returned to its region. Other viewers of those channels did not.
+- Two reads at a node inside the capped region answered 503 after 9.5 s.
+
+## What A to M found
 
 **Redirects made a slow machine slower (A, B).** Its edge sent joins elsewhere, but the generator stayed, and those viewers now crossed the tunnel. Whole parts changed nothing, which ruled out streaming as the cause. Each session now runs on the machine of the node that `/edges` names, and `/edges` passes over a busy machine from 55%. That replaced the generators' own table of owners. In E, a machine with 63% steal then ran about a third of a neighbour's generator load.
 
@@ -61,14 +89,15 @@ In the link simulation, a receiver that reads up to 150 ms late for 1.5 s had 30
 
 - **The tunnel saturates at 0.9 cores.** It batches: one machine served 7,000 remote viewers at that figure with no violation.
 - **The tunnel waits for the processor behind our programs.** It already has a higher priority.
+- **Twice the machines leave room for streaming.** Earlier runs had fitted 7,500 viewers on a machine only because their edges lengthened chunks. With 3,570 and single frames, an edge took 2.2 cores, its generator 2.5 and the tunnel 0.9.
+- **Edges already wrote a part's audio and video together.** They did at full payload.
 - **A probe finds the slow machines.** It finds the worst, but machines with 1% steal in the probe had 38% under load.
 - **Lengthening chunks from 72% of the machine leaves enough room.** It held every machine at 70%, and on a developer's machine it turned streaming off in small runs. It was removed after these runs.
 
 ## Open
 
-- One viewer in M, and one in G, had no video for 50 to 70 s after the cap began, while it had a path. We kept no history.
+- One viewer in M, one in G and three in S had no video for 16 to 70 s after the cap began, while they had a path. We kept no history.
 - In A to D, 2 to 13 viewers a run skipped video around a move, with a signal that another stream's part had ended. F had 54 skips of 2 to 5 audio frames at a change of origin, probably silence in chunks that the checker did not accept. Neither appeared in G to M.
 - A read-back inside the capped region waited 10.25 s for the cap's end (F). The check was left as it is.
 - The generator costs about 0.3 ms for each viewer-second with whole parts, and its profile is flat. LL-HLS viewers, a tenth, take a quarter.
 - The links between all nodes of a site remain. Every node owns channels that the others need, so fewer links would need another hop.
-- The simulation with 4,000 channels and 6 sites of 75,000 viewers was stopped after 18 minutes at 36 GB.
