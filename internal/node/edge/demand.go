@@ -229,7 +229,7 @@ func (c *channel) releaseIdleTracks(viewerCount int, now time.Time) {
 		}
 	}
 	for track := range media.Track(media.TrackCount) {
-		if c.chunks[track].trim(now); !c.service.admission.allowsChunks() || c.usage.chunks[track].isIdle(now, trackIdleTimeout) {
+		if c.chunks[track].trim(now); c.usage.chunks[track].isIdle(now, trackIdleTimeout) {
 			c.setStreamedTracks(c.next.streamedTracks.Without(track))
 		}
 	}

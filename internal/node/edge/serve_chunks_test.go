@@ -140,21 +140,6 @@ func TestNodeAtItsLongestWriteIntervalSendsWholeParts(t *testing.T) {
 	f.expect("entry", "audio part", "v0 part")
 }
 
-func TestNodeThatSendsWholePartsWithdrawsItsDemandForChunks(t *testing.T) {
-	f := newStreamingFixture(t)
-	getStreamedTracks := func() media.TrackSet { return f.channel.view.Load().streamedTracks }
-	require.Equal(t, streamingRequest.Tracks, getStreamedTracks())
-
-	f.service.admission.writeInterval.Store(int64(admission.MaxWriteInterval))
-	f.channel.releaseIdleTracks(1, f.service.now())
-	require.Zero(t, getStreamedTracks())
-
-	f.service.admission.writeInterval.Store(0)
-	f.feed.putPart(f.channel)
-	f.expect("entry", "audio part", "v0 part")
-	require.Equal(t, streamingRequest.Tracks, getStreamedTracks())
-}
-
 func TestAudioAndEntriesShareTheWriteOfVideo(t *testing.T) {
 	base := newFixture(t, servicetest.Options{})
 	f := startStreaming(base, base.openChannel())
