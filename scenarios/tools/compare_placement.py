@@ -55,7 +55,7 @@ def plot_results(results_path: str, output_path: str) -> None:
         axis.set(xlabel="enforced edge CPU of a site, cores", ylabel=label, xticks=sorted(rows["controller"]))
         axis.grid(alpha=0.3)
     axes[0].set_ylim(bottom=0)
-    figure.suptitle("2,000 channels with budgets of 500 ms to 1.5 s, reduced payload")
+    figure.suptitle("2,000 channels with mixed budgets, reduced payload")
     figure.legend(*axes[0].get_legend_handles_labels(), loc="outside lower center", ncols=len(STRATEGIES))
     figure.savefig(output_path, metadata={"Date": None})
 
