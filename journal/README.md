@@ -110,4 +110,5 @@ Each entry records a design decision: the problem, the options with their number
 | [Separate machines with streaming](scale-with-streaming.md) | The questions for small clusters, and their answers |
 | [Where the time goes](where-the-time-goes.md) | At full size, the median delay is 1.7 times its limit, and the tail is a few starved machines |
 | [Browser tests on slow machines](browser-tests-on-slow-machines.md) | They waited for the disk as much as for the CPU |
+| [Chance failures](chance-failures.md) | One product race, and tests that did not wait or that measured the machine |
 | [The baseline](baseline.md), [full-size runs with streaming](full-size-runs-with-streaming.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |
