@@ -26,3 +26,4 @@ The first was the most likely to fail in CI, and pauses did not reveal it. A pla
 **Wrong guess.** One failure of the S3 outage test looked like a missing retention hold. The injector's SIGCONT had probably undone the test's own SIGSTOP of MinIO: 25 of 25 runs passed once it left MinIO alone.
 
 **Time.** Expected failures and planted bugs moved to `.ci/known-bugs`. An ordinary run still checks that each planted bug applies to the source. CI pins MinIO, and the dependencies of h2spec, which has no `go.mod`.
+`transport/link` and `ingest/timeline` start no goroutine, so the runner builds them without the race detector, like the simulation. Their shards fell from 760 s to 110 s in all, and CI's longest one from 279 s to 37 s.

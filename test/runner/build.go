@@ -24,7 +24,7 @@ const (
 var (
 	endToEndPattern = regexp.MustCompile(`/livedge/test(/audit)?$`)
 	// singleThreadedPattern matches packages that start no goroutine, so the race detector would only slow them.
-	singleThreadedPattern = regexp.MustCompile(`/testbed/simulation$`)
+	singleThreadedPattern = regexp.MustCompile(`/(testbed/simulation|transport/link|ingest/timeline)$`)
 	// diskPattern matches the packages that test the file system's behaviour.
 	diskPattern         = regexp.MustCompile(`/storage/store$`)
 	testNamePattern     = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\w*$`)
