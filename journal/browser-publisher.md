@@ -31,6 +31,7 @@ Each is one run. The worklet was chosen first because every browser has it, and 
 
 Both runs miss the p99 target of 500 ms, which runs of 8 s meet with 300 to 344 ms. Other jobs shared the machine, and the second run showed 17,552 of 18,000 pictures. The cause of the late pictures was not isolated.
 
+A third run had eight cores to itself, 2.7% of whose time the host withheld, and `TMPDIR=/dev/shm`. It met the target: p50 289 ms, p99 301 ms and at most 303 ms, with 17,805 pictures, no underrun, and sound 19 ms early at the end. The cores, the disk and the code all differed from the second run, so it does not show which of them caused the miss.
 
 ## What failed in Chromium
 
