@@ -2,7 +2,7 @@
 
 **Problem.** CI failed twice because one real-time test failed by chance, and it never reruns a test.
 
-**Method.** About 1,500 runs of end-to-end tests and 4,800 of other tests or shards, with the race detector and up to five jobs on each pair of cores. Most runs had injected pauses: SIGSTOP of all the test's processes for up to 100 to 600 ms, or of a random fifth of them for up to 300 ms. For comparison, a 10 ms timer on one of those cores was never 50 ms late in 70 minutes, with about 2% of the machine's CPU time withheld by the host.
+**Method.** About 1,750 runs of end-to-end tests and 4,800 of other tests or shards, with the race detector and up to five jobs on each pair of cores. Most runs had injected pauses: SIGSTOP of all the test's processes for up to 100 to 600 ms, or of a random fifth of them for up to 300 ms. For comparison, a 10 ms timer on one of those cores was never 50 ms late in 75 minutes, with about 2% of the machine's CPU time withheld by the host.
 
 | Test | Evidence | Cause | Change |
 |---|---|---|---|
