@@ -77,6 +77,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Return to the join's site](return-to-the-join-site.md) | A viewer that a fault has moved goes back |
 | [Distant viewers](distant-viewers.md) | A request's timeout starts after the handshakes |
 | [A playout buffer without a floor](playout-buffer.md) | The target is the recent arrivals plus a margin |
+| [Joins, returning routes and detours](joins-returns-and-detours.md) | A fast backlog is awaited, a returning route carries chunks, and a relay can bypass its own replica |
 | [Chunks in the Go viewer](chunks-in-the-viewer.md) | The viewer and the checker follow frame numbers |
 | [Streaming in the browser](browser-streaming.md) | Chromium needs 75 ms of audio ahead, and 45 ms more at any other rate |
 

@@ -64,12 +64,11 @@ The review tester, a model, read every changed test. No scenario and no threshol
 
 ## With transcoding, replay and the controller's trade
 
-A tester, a model, read the changes to existing tests and to the checker. These remain less strict.
+A tester, a model, read the changes to existing tests and to the checker. These remain less strict. Two excuses of `P3.skip` were removed afterwards: a hole that is open at a show's end is reported, and filler in a chunk explains only the frames whose time it covers.
 
 | Test | Change |
 |---|---|
-| The checker's `P3.skip` | It accepts missing frames just before a show's end, and after filler in a chunk up to the next part. That second case was inferred from a run on many machines, and not reproduced. It first accepted a jump of any length |
-| The checker's `P3.gap_cause` | Any signalled gap of a derived track is explained |
+| The checker's `P3.gap_cause` | The end of a derived rendition counts as a ladder step if the viewer's path is impaired. At first any signalled gap of such a track was explained |
 | `sobel-reduced.yaml` | The 31,840 viewers of the lost edge site take whole parts |
 | `scarce-cpu.yaml` | A new workload, with a tenth of the read-back. Its limits on lateness were set after the run |
 | `TestEdgeStepsDownWithoutARequest` | Whole parts over the model of TCP may have 2 late samples, and had 1 |

@@ -42,6 +42,7 @@ A relay that its own replica fed never looked for a detour unless it lacked even
 | First fault only, full size on 3 cores | Washington out of budget, 5 to 15 s into the fault | Frankfurt | Viewers out of budget after the ninth second |
 |---|--:|--:|--:|
 | Before, four runs | 1.5 to 9.6% | up to 1.7% | up to 18 of 240 |
+| Before, one run of the whole scenario | 4.2% | 7.2% | up to 12 |
 | After, two runs | under 1% | 1.8 and 4.8% | none |
 
 **The limit of 1% is still missed.** In Frankfurt, a relay notices missing video after about 1.3 s and waits 1 s. The probes' budget grows from 1 to 4 to 16 in rounds of 0.8 s, and video resumes at a keyframe up to 2 s later. That is 3.1 to 6.7 s against the scenario's 5 s. The wait and the budget are the guard against F1, so they stay.
