@@ -94,3 +94,5 @@ A tester, a model, read the changes to existing tests and to the checker after c
 | Two property tests, and `TestDerivedRenditionsHaveTheTimesKeyframesAndPicturesOfTheSource` | No | Same assertions, with a fixed seed, and with the cases in turn |
 | The checker's `P3.skip` and `P3.gap_cause` | They accepted too much, as the previous section says | Stricter |
 | `TestUplinkJitterWithoutACapDelaysVideoByUnderOneSecond`, the check of capture order | No | Stricter: an ordinary test with two more cases, and no tolerance of 1 ms |
+| `TestStockPlayersShowTheHost` and the seller's tests | Yes: they cannot read the barcode of a derived rendition | Same assertions, but **narrower:** their channels have `transcode: off`, which is not the default |
+| The tests of `transport/link` and `ingest/timeline` | No | They run without the race detector. Neither package nor its tests has a `go` statement |
