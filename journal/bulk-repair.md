@@ -42,6 +42,8 @@ The three cores were 57 to 84% busy during those repairs, against 25 to 55% befo
 
 With 16 idle cores for each cluster, the final code copied 294 MB/s at full payload and 86 MB/s at reduced payload, which is 11 and 22 times the tester's rates. No viewer stalled. The p99 of the worst second rose by 31 and 64 ms, so **the second row misses the limit of 50 ms by 14 ms**. That second includes the follower's restart. The mean time to save a part rose by 10 and 4 ms. Each is one run.
 
+What limits that row is not shown. Saves took only 4 ms longer, which suggests the restart and not the copying, but the control, a restart on an intact disk, has not been run.
+
 ## What each change gained
 
 With the tester's script, 120 channels and 30 s of history:
