@@ -40,3 +40,5 @@ The tester, a model, removed a channel's oldest show from the store. Its replay 
 ## A replaced host's last pictures were early
 
 Seeds 233 and 780 of `test/frames` showed it. A period reserved the second before its session for frames with earlier capture times, and the previous host's late frames were compressed at that limit. They now take that second unless the new session already has a frame in it. 800 seeds pass. Test: `TestLateFramesOfAReplacedHostKeepTheirPositionsUntilTheNextSession`.
+
+A tester, a model, then found the reverse case: a host restarted while its uplink was down, and 6.8 s of its backlog were compressed into an instant. A bid during the hold had moved the timeline's end, and the new period could not start before that. It now can, down to the previous session's last frame. The tester's case holds, as do 450 seeds of `test/frames`.

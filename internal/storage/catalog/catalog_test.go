@@ -153,12 +153,14 @@ func TestEndlessBroadcastIsDividedIntoShows(t *testing.T) {
 	require.WithinDuration(t, shows.Shows[0].End, shows.Shows[1].Start, 50*time.Millisecond)
 }
 
+// newRun returns audio frames of the session that starts at start after firstStart.
+func newRun(start, first, last time.Duration, isBacklog bool) *recording.Run {
+	return &recording.Run{Record: &media.IndexRecord{}, IsBacklog: isBacklog, BacklogRange: media.BacklogRange{
+		Session: uint64(firstStart.Add(start).UnixMicro()), Track: media.TrackAudio, Count: 30, FirstDecodeTime: first, LastDecodeTime: last,
+	}}
+}
+
 func TestLateFramesOfAReplacedHostKeepTheirPositionsUntilTheNextSession(t *testing.T) {
-	newRun := func(start, first, last time.Duration, isBacklog bool) *recording.Run {
-		return &recording.Run{Record: &media.IndexRecord{}, IsBacklog: isBacklog, BacklogRange: media.BacklogRange{
-			Session: uint64(firstStart.Add(start).UnixMicro()), Track: media.TrackAudio, Count: 30, FirstDecodeTime: first, LastDecodeTime: last,
-		}}
-	}
 	timeline := newTimeline(0, firstStart)
 	timeline.addRun(newRun(0, 0, 3*time.Second, false), true)
 	timeline.addRun(newRun(5*time.Second, 2*time.Second, 3*time.Second, false), true)
@@ -166,4 +168,15 @@ func TestLateFramesOfAReplacedHostKeepTheirPositionsUntilTheNextSession(t *testi
 	require.InDelta(t, firstPosition+4900*time.Millisecond, timeline.Periods.GetPosition(0, 4900*time.Millisecond), float64(time.Millisecond))
 	require.InDelta(t, firstPosition+5*time.Second, timeline.Periods.GetPosition(0, 6*time.Second), float64(time.Millisecond), "the overlap is compressed")
 	require.InDelta(t, firstPosition+5100*time.Millisecond, timeline.Periods.GetPosition(1, 100*time.Millisecond), float64(time.Millisecond))
+}
+
+func TestBacklogOfANewSessionKeepsItsPositionsBeforeAnEventOfTheHold(t *testing.T) {
+	timeline := newTimeline(0, firstStart)
+	timeline.addRun(newRun(0, 0, 3*time.Second, false), true)
+	timeline.addEntry(&media.IndexEntry{Hold: true, CaptureTime: firstStart.Add(11 * time.Second), Events: make([]media.Event, 1)}, true)
+	timeline.addRun(newRun(4*time.Second, 8*time.Second, 9*time.Second, false), true)
+	timeline.addRun(newRun(4*time.Second, 0, 7900*time.Millisecond, true), true)
+	for _, decodeTime := range []time.Duration{0, 3 * time.Second, 8 * time.Second} {
+		require.InDelta(t, firstPosition+4*time.Second+decodeTime, timeline.Periods.GetPosition(1, decodeTime), float64(time.Millisecond))
+	}
 }

@@ -256,7 +256,9 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 	} else if !hasSession {
 		// The time before the session's start is left for the late frames of the previous one.
 		period.MaxStart = position - max(run.FirstDecodeTime+run.CaptureOffset, 0)
-		period.Start = max(t.End, period.MaxStart-settleDuration)
+		// Events of a hold can have moved t.End beyond the previous session's frames.
+		framesEnd := min(t.End, t.Periods.GetPosition(last, t.Periods[last].EndDecodeTime)+defaultFrameDuration)
+		period.Start = max(framesEnd, period.MaxStart-settleDuration)
 	}
 	t.Periods = append(t.Periods, period)
 	return last + 1
