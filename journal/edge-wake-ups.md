@@ -47,7 +47,7 @@ Full size, in runs of 27 s, in this order. The last column is the time for which
 | B: A with a wake-up interval of 8 ms (`6914697`) | 770, 774 | 1,524 | 43, 11; 1 |
 | B with 512 connections a loop | 841 | | 1 |
 
-The runs with waits of 99 and 117 s failed with gaps, and edges stopped streaming for a part of them. The final code, in runs of 45 s, gave 896 and 1,456 to 1,658 ([performance.md](../docs/performance.md#one-site)).
+The runs with waits of 99 and 117 s failed with gaps, and edges stopped streaming for a part of them. The final code, in runs of 45 s, gave 896 and 1,456 to 1,658 ([below](#later-runs)).
 
 | Change | Its own gain | Evidence |
 |---|---|---|
@@ -84,6 +84,29 @@ One edge with 12 channels and 200 viewers, shared, one run of 16 s each. Cells a
 | Half of the viewers on LL-HLS | 641, 688 | 822, 839 |
 
 The first runs with single frames were void: the edge found its machine 72% busy and sent whole parts at a fifth of a core, for a p50 of 545 to 625 ms against 395 to 445. That rule had been added for machines that share their processors with a load generator. It also acted in three of four runs at full size, and was removed.
+
+## Later runs
+
+The final code of this entry, at full size:
+
+| Runs 1, 2, 3 | `65ef63e` | Whole parts | Single frames |
+|---|---|---|---|
+| Viewers per edge core | 1,070\*, 1,126, 1,167 | 1,456, 1,496, 1,658 | 890\*, 932†, 896 |
+| Push viewers' p50 from capture to playout, ms | 725, 720, 720 | 510, 510, 500 | 415, 310, 315 |
+| Their p99, ms | infinite, 725, 725 | 735, 550, 545 | infinite, 430, 355 |
+| Viewer-seconds on hold, of about 189,000 | 0, 0, 0 | 41, 0, 0 | 800, 1, 0 |
+| Edge memory, GB | 2.0, 1.9, 2.0 | 2.0, 1.9, 1.9 | 3.3, 2.1, 2.1 |
+| Regional millicores a channel | 22.5, 17.4, 17.3 | 16.6, 15.8, 14.8 | 22.5, 20.7, 21.7 |
+| Regional memory, GB | 4.7, 4.7, 4.7 | 4.5, 4.5, 4.5 | 4.9, 4.7, 4.7 |
+| Wait for the host, s | 105, 140, 59 | 79, 117, 6 | 148, 50, 50 |
+
+\* The run failed with gaps that no fault explains. The others were valid and had no violation.
+
+† An edge [grouped frames](../docs/reference/admission.md#present-viewers) for a while, which flatters the figure. `livedge_edge_write_interval_seconds` in the report shows that.
+
+At `31f9380b`, one quiet run each gave 902 and 1,555 viewers per core and 15.8 millicores, so the three misses and their limits above stand. The other audiences, which the section before could not confirm, were then measured at full size ([performance.md](../docs/performance.md#one-site)): whole parts gain 1.27 to 1.61 times over `65ef63e`, and single frames cost 1.07 to 1.38 times its CPU time. Their limits are the same writes, plus a handshake for each short session and 20 responses a second for each LL-HLS viewer. We did not profile them separately.
+
+One more candidate was left alone. A part is larger than the window of a full-payload response, so the edge samples the socket again 10 ms after each. That is about 4% of an edge by a profile at reduced payload, which would not reach the target, and it is how a response with whole parts notices a slow path early.
 
 ## Delay
 

@@ -96,6 +96,7 @@ In the link simulation, a receiver that reads up to 150 ms late for 1.5 s had 30
 
 ## Open
 
+- `thousand-nodes.yaml` passed two of three runs at `c83c650`, and at `d0de72a0` fails at every size ([figures](../docs/scale.md#many-nodes-on-one-machine)). With 999 nodes the whole run took 27 cores, against 17.5 for that release's measured phase, so the machine is near its limit there. That does not explain 18 gaps with 109 nodes on a quiet machine, and we kept no examples. Its hosts send every 200 ms, unlike those of the other runs.
 - One viewer in M, one in G and three in S had no video for 16 to 70 s after the cap began, while they had a path. We kept no history.
 - In A to D, 2 to 13 viewers a run skipped video around a move, with a signal that another stream's part had ended. F had 54 skips of 2 to 5 audio frames at a change of origin, probably silence in chunks that the checker did not accept. Neither appeared in G to M.
 - A read-back inside the capped region waited 10.25 s for the cap's end (F). The check was left as it is.
