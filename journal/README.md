@@ -92,7 +92,8 @@ Each entry records a design decision: the problem, the options with their number
 | [The cuts, as viewers see them](placement-cuts.md) | They differ little in delay |
 | [Scarce capacity](placement-scarcity.md), [its runs](placement-runs.md) | Rendition caps and steering bring the gain |
 | [Fair baselines](placement-baselines.md) | Fixed strategies with the same caps and steering come close to the controller |
-| [Placement buys delay](placement-buys-delay.md) | The controller wins at middle capacities of the input that it was tuned to, and loses with flatter popularity |
+| [Placement buys delay](placement-buys-delay.md) | The first version won at middle capacities of the input that it was tuned to, and lost with flatter popularity |
+| [Placement under a burst of joins](placement-bursts.md) | A small site starts its feeds in the forms that their budgets need. On a held-out input the controller leads or ties at every capacity, and meets the target at one |
 | [Status](status.md) | The status follows what players report |
 | [Late viewers by cause](late-viewers-by-cause.md) | Only a fault of the delivery degrades a site |
 | [The cost of a directory change](directory-cost.md) | It no longer grows with the directory. Memory still does |

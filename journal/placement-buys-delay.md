@@ -30,7 +30,7 @@ A step from single frames to whole parts is 170 to 240 ms, and a player holds 10
 
 ## Runs on the cluster
 
-All are at reduced payload on 32 vCPUs. docs/reference/placement.md has the last five, at commit 27c7aa3. The model's costs of a write and a chunk were lowered afterwards, from 19 and 20 to 14 µs, to follow the edge's new cost.
+All are at reduced payload on 32 vCPUs. In the last five, at commit 27c7aa3, the controller had 42.3, 20.6, 3.7 and 2.9% of viewing late at 0.5, 0.6, 0.75 and 1.1 cores, and the best fixed strategy 37.0, 23.5, 13.0 and 1.5%. The model's costs of a write and a chunk were lowered afterwards, from 19 and 20 to 14 µs, to follow the edge's new cost.
 
 | Attempt | Result |
 |---|---|
@@ -68,4 +68,4 @@ The model has no queueing, so an edge near its limit adds no delay there. It pro
 
 ## A held-out input
 
-After the work above, the scenario ran once for each of three strategies with a Zipf exponent of 0.7 and seed 2. The controller had 83,993 late viewer-seconds over the four sites, `most-popular-first` 74,315 and `shortest-budget-first` 85,155. The controller also had 1,557 violations, mostly of admission, where `most-popular-first` had none. The model had predicted no such loss. The cause has not been traced, and two CPU constants had been lowered since the first runs.
+After the work above, the scenario ran once for each of three strategies with a Zipf exponent of 0.7 and seed 2. The controller had 83,993 late viewer-seconds over the four sites, `most-popular-first` 74,315 and `shortest-budget-first` 85,155. The controller also had 1,557 violations, mostly of admission, where `most-popular-first` had none. The model had predicted no such loss. Two CPU constants had been lowered since the first runs. [placement-bursts.md](placement-bursts.md) traces the cause.
