@@ -6,7 +6,7 @@ On `scarce-cpu.yaml` with a Zipf exponent of 0.7 and seed 2, called *flat* below
 
 1. **The cold start.** About 35 feeds a second start at each site. CPU had no price until the fifth second, so 120 to 150 feeds a site started in single frames, most with budgets that did not need them. The four sites share about 7 moves a second. The smallest still had 66 feeds in single frames after 35 s.
 2. **A node's own grouping then makes the tight budgets late.** It delays exactly the feeds that are streamed. The two smaller sites grouped in 44 of 44 rounds after the 25th, and the third in 39.
-3. **The cost constants were not the cause.** Each site's factor settled between 1.04 and 1.20. On the original input, the predicted median delay was within 25 ms of the reported one in 17 of 18 pairs of region and form. A regression of the costs from one run was useless, because its variables rise together.
+3. **The cost constants were not the cause.** Each site's factor settled between 1.04 and 1.20. On the original input, the predicted median delay was within 25 ms of the reported one in 16 of 18 pairs of region and form. A regression of the costs from one run was useless, because its variables rise together.
 
 So the loop on measured CPU stayed, and what happens before it has a measurement changed.
 
