@@ -63,6 +63,8 @@ A throwaway test ran the Go viewer against three real edges in virtual time, und
 
 The first frame keeps [its floor](adaptation-over-real-tcp.md): three round trips, the session's burst and the first part. Sending the first part frame by frame might gain 100 ms for the Go viewer, by the sizes. It was not built, since Chromium needs 230 ms of media to start.
 
+The one full-size run of the final build failed: 815 ms at p50, 73.7% of the bitrate, 5 switches a minute at p95, one `P2.listed_age` and one `P4.video_return`. Its processors waited 495 s for the host in 105 s, and its timers were 68 ms late at p99, against 2 to 3 ms in the four runs before it. A regression is not excluded. In virtual time, the change of joins left the figures as they were.
+
 In packet mode at 5% of the viewers and 20% of the channels, the delay was 585 ms at p50, with 0.80% out of budget, 80.1% of the bitrate, a first frame of 645 ms and no silence over 536 ms. One region's p99 broke P5. So the 1,035 ms at full size depends on the load, where every packet passes the emulator's TUN devices. The full size was not run again.
 
 ## `regional-degradation`
