@@ -63,10 +63,10 @@ A throwaway test ran the Go viewer against three real edges in virtual time, und
 
 The first frame keeps [its floor](adaptation-over-real-tcp.md): three round trips, the session's burst and the first part. Sending the first part frame by frame might gain 100 ms for the Go viewer, by the sizes. It was not built, since Chromium needs 230 ms of media to start.
 
-The one full-size run of the final build failed: 815 ms at p50, 73.7% of the bitrate, 5 switches a minute at p95, one `P2.listed_age` and one `P4.video_return`. Its processors waited 495 s for the host in 105 s, and its timers were 68 ms late at p99, against 2 to 3 ms in the four runs before it. A regression is not excluded. In virtual time, the change of joins left the figures as they were.
+The first full-size run of the final build failed: 815 ms at p50, 73.7% of the bitrate, 5 switches a minute at p95, one `P2.listed_age` and one `P4.video_return`. Its processors waited 495 s for the host in 105 s, and its timers were 68 ms late at p99, against 2 to 3 ms in the four runs before it. It was no regression. Side by side on 16 cores each, that build and the one before these changes both passed with 685 ms, 0.32 and 0.30% out of budget, and 84.9 and 85.4% of the bitrate. Alone on 32 cores it passed with 605 ms, 0.28%, 86.7% and a first frame of 570 ms.
 
 In packet mode at 5% of the viewers and 20% of the channels, the delay was 585 ms at p50, with 0.80% out of budget, 80.1% of the bitrate, a first frame of 645 ms and no silence over 536 ms. One region's p99 broke P5. So the 1,035 ms at full size depends on the load, where every packet passes the emulator's TUN devices. The full size was not run again.
 
 ## `regional-degradation`
 
-Its first full-size run with streaming was invalid. The cluster collapsed from second 4, during the viewers' ramp and 16 s before the first fault, and never recovered: 98% out of budget, and 6.1 million frames unsaved at the end. It streams 2,000 channels through six regional nodes, and `scarce-cpu` [needed 18, and hosts that send in batches](placement-buys-delay.md#runs-on-the-cluster). That the nodes lacked CPU time is therefore likely, but was not measured. The scenario's baseline of 420 ms remains unchecked.
+Its first full-size run with streaming was invalid. The cluster collapsed from second 4, during the viewers' ramp and 16 s before the first fault, and never recovered: 98% out of budget, and 6.1 million frames unsaved at the end. It streams 2,000 channels through six regional nodes, and `scarce-cpu` [needed 18, and hosts that send in batches](placement-buys-delay.md#runs-on-the-cluster). That the nodes lacked CPU time is therefore likely. A second run collapsed in the same way, with the machine 86% busy in a sample of 5 s, of which 6 points were steal. The nodes' own shares were not measured. The scenario passed with whole parts. A regional node gives up chunks above 80% of its cores, and whether that rule acted here was not checked. The scenario's baseline of 420 ms remains unchecked.
