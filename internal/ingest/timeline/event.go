@@ -100,3 +100,6 @@ func (c *Cutter) attachEvents(entry *media.IndexEntry) {
 	}
 	entry.NextEventSequence = c.nextEventSequence
 }
+
+// NextIndex returns the index of the first entry that is not cut yet.
+func (c *Cutter) NextIndex() uint64 { return c.nextIndex }

@@ -85,6 +85,8 @@ type appendEventResult struct {
 	Saved  SavedEvent
 }
 
+func (r *appendEventResult) isApplied() bool { return r.Status == eventStatusSaved }
+
 // AppendEvent attaches event to the media that the host is capturing now, from
 // any node, and returns once it is saved. It ignores event.Sequence and event.Time. Repeating an
 // ID within five minutes returns the first event, so a caller can retry after any error.
@@ -158,19 +160,23 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		}
 	}
 	var record *eventRecord
+	var nextIndex uint64
 	s.withShow(request.Channel, func(show *show) {
 		if show != current || show.getHistoryKey() != key {
 			return
 		}
+		nextIndex = show.cutter.NextIndex()
 		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && (!show.cutter.IsLive() || show.findState() == StateEnded) {
 			reply.State = StateEnded
 		}
 	})
 	switch {
-	case errors.Is(err, ErrNotLive):
-		reply.Result = &appendEventResult{Status: eventStatusNoShow}
 	case errors.Is(err, errChannelDeleted):
 		return reply, err
+	case err != nil && reply.State == "" && !request.HasNewID && !s.waitForEntry(ctx, current, nextIndex):
+		// A later origin may have saved an earlier request with this ID.
+	case errors.Is(err, ErrNotLive):
+		reply.Result = &appendEventResult{Status: eventStatusNoShow}
 	case err != nil:
 		reply.Result = &appendEventResult{Status: eventStatusFull}
 	case record != nil:
@@ -181,8 +187,32 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 		case <-current.closed:
 		case <-ctx.Done():
 		}
+		reply.MayBeApplied = true
 	}
 	return reply, nil
+}
+
+// waitForEntry reports whether current saves the entry at index before its show ends. That
+// proves that a majority knew no later origin at any time before the entry was cut.
+func (s *Service) waitForEntry(ctx context.Context, current *show, index uint64) bool {
+	for {
+		var isSaved bool
+		var entrySaved <-chan struct{}
+		s.withShow(current.origin.Channel(), func(show *show) {
+			if isSaved = show == current && show.lastSaved != nil && show.lastSaved.Index >= index; show == current && show.cutter.IsLive() {
+				entrySaved = show.watchEntrySaved()
+			}
+		})
+		if isSaved || entrySaved == nil {
+			return isSaved
+		}
+		select {
+		case <-entrySaved:
+		case <-current.closed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // confirmEvent returns the result for record, which is saved, once its ID outlives its entry.

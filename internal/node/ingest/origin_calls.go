@@ -39,11 +39,19 @@ type originReply[Result any] struct {
 	// State is set if the replica expects no origin. With a Result it means that the origin's show has
 	// ended. Such an origin writes nothing, so only a majority shows that no other has started the next show.
 	State ShowState
+	// MayBeApplied reports that the replica took the request as the origin, and does not know its outcome.
+	MayBeApplied bool `json:",omitempty"`
 }
+
+// writeResult is the Result of a call that changes the show. Any other reply to such a call is a refusal.
+type writeResult interface{ isApplied() bool }
+
+var errRefusalUnconfirmed = errors.New("one replica refused the request, but another may have applied it")
 
 // callOrigin tries the channel's replicas until the origin answers, or until a
 // majority expects no origin. It then returns no result and the state of the show.
 // A call to a silent or slow replica stays open while the others are called.
+// If Result is a writeResult, a refusal is returned only once every call has answered that it applied nothing.
 func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, ShowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
@@ -62,8 +70,34 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 		case <-ctx.Done():
 		}
 	}
+	_, isWrite := any(new(Result)).(writeResult)
+	isApplied := func(result *Result) bool { return isWrite && result != nil && any(result).(writeResult).isApplied() }
 	var lastError error
+	var mayBeApplied bool
 	latest := map[string]response{}
+	recordResponse := func(reply response) {
+		delete(isCalling, reply.name)
+		latest[reply.name], lastError = reply, cmp.Or(reply.err, lastError)
+		mayBeApplied = mayBeApplied || reply.err != nil || reply.MayBeApplied
+	}
+	confirmResult := func(result *Result, state ShowState) (*Result, ShowState, error) {
+		if !isWrite {
+			return result, state, nil
+		}
+		for len(isCalling) > 0 && ctx.Err() == nil {
+			select {
+			case reply := <-responses:
+				if recordResponse(reply); isApplied(reply.Result) {
+					return reply.Result, "", nil
+				}
+			case <-ctx.Done():
+			}
+		}
+		if mayBeApplied || len(isCalling) > 0 {
+			return nil, "", fmt.Errorf("channel %s: %w", channel, errors.Join(errRefusalUnconfirmed, lastError))
+		}
+		return result, state, nil
+	}
 	for {
 		record, found := env.Directory.FindChannel(channel)
 		if !found {
@@ -83,23 +117,24 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 		// The empty name is the delay between two rounds.
 		for _, name := range append(sortSilentLast(env, listVoters(record)), "") {
 			hedgeAt := time.Now().Add(originHedgeDelay)
-			if name != "" && !isCalling[name] {
+			// A write to a silent replica would only leave the outcome unknown.
+			if name != "" && !isCalling[name] && (!isWrite || !isSilent(env, name)) {
 				isCalling[name] = true
 				go callReplica(name, record.Revision)
 			}
-			isAwaited := func() bool { return name != "" && time.Now().Before(hedgeAt) && !isSilent(env, name) }
+			isAwaited := func() bool { return isCalling[name] && time.Now().Before(hedgeAt) && !isSilent(env, name) }
 			for isWaiting := name == "" || isAwaited(); isWaiting; {
 				select {
 				case reply := <-responses:
-					latest[reply.name] = reply
-					switch isCalling[reply.name], isWaiting = false, reply.name != name; {
-					case reply.err != nil:
-						lastError = reply.err
-					case reply.Result != nil && reply.State == "":
+					recordResponse(reply)
+					switch isWaiting = reply.name != name; {
+					case isApplied(reply.Result):
 						return reply.Result, "", nil
+					case reply.Result != nil && reply.State == "":
+						return confirmResult(reply.Result, "")
 					case reply.State != "":
 						if unconfirmed, found := findMajority(reply.State); found {
-							return unconfirmed, reply.State, nil
+							return confirmResult(unconfirmed, reply.State)
 						}
 					}
 				case <-time.After(originCallRetryDelay):

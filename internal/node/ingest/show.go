@@ -48,6 +48,8 @@ type show struct {
 	// recordRefreshed is closed once the directory has every withdrawal of access
 	// that this node may have missed. The origin writes no entry before that.
 	recordRefreshed <-chan struct{}
+	// entrySaved is closed when the next entry is saved. It is nil while nothing waits for that.
+	entrySaved chan struct{}
 	// closed is closed when this node is no longer the origin.
 	closed chan struct{}
 }
@@ -211,7 +213,18 @@ func (s *show) tick() bool {
 	return now.Sub(s.neededAt) > releaseDelay
 }
 
+func (s *show) watchEntrySaved() <-chan struct{} {
+	if s.entrySaved == nil {
+		s.entrySaved = make(chan struct{})
+	}
+	return s.entrySaved
+}
+
 func (s *show) handleEntrySaved(entry *media.IndexEntry) {
+	if s.entrySaved != nil {
+		close(s.entrySaved)
+		s.entrySaved = nil
+	}
 	if s.findState() == StateEnded {
 		s.liveSince, s.liveSinceIndex = s.service.env.Transport.Now(), entry.Index
 	}
