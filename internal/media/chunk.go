@@ -15,6 +15,10 @@ const MaxChunkFrames = 16
 // ChunkEndingTime is how long chunks continue with IsEnding before whole parts replace them. Players grow their buffers in that time.
 const ChunkEndingTime = 1500 * time.Millisecond
 
+// MaxChunkLead is how far on the timeline a released chunk may reach beyond the newest saved entry.
+// It stops an origin that is cut off from the other replicas, and so cannot learn that it is deposed.
+const MaxChunkLead = time.Second
+
 // chunkEndingFlag follows the two bits of packFlags.
 const chunkEndingFlag = 4
 
@@ -69,6 +73,18 @@ func (c *Chunk) Start() time.Duration { return TicksToDuration(c.StartTicks, c.T
 // End returns the position at which the last frame is predicted to end.
 func (c *Chunk) End() time.Duration {
 	return TicksToDuration(c.StartTicks+c.DurationTicks, c.Timescale)
+}
+
+// FindChunkLimit returns the position up to which viewers may get chunks while e is the newest saved entry.
+// No chunk follows a hold or the end of a show. A new origin gives no other frame a position before this limit.
+func (e *IndexEntry) FindChunkLimit() (limit time.Duration, allowsChunks bool) {
+	return e.End() + MaxChunkLead, !e.Hold && !e.EndOfShow
+}
+
+// AllowsChunk reports whether chunk continues e, the newest saved entry, and ends within FindChunkLimit.
+func (e *IndexEntry) AllowsChunk(chunk *Chunk) bool {
+	limit, allowsChunks := e.FindChunkLimit()
+	return allowsChunks && chunk.End() <= limit && GenerationOf(chunk.Index) == GenerationOf(e.Index) && chunk.DiscontinuitySequence == e.DiscontinuitySequence
 }
 
 // AppendHeader appends the encoding of every field except Payload. CaptureTime keeps microseconds.

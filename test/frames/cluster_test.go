@@ -184,6 +184,8 @@ type node struct {
 	flushAt, slowUntil time.Time
 	// The node reaches no peer from cutFrom until cutUntil.
 	cutFrom, cutUntil time.Time
+	// Until entriesStallUntil, the node's chunks reach its peers and its entries do not.
+	entriesStallUntil time.Time
 	origin            *origin
 	streamer          *streamer
 	// chunkLog has the flushed chunks by their sequences.
@@ -272,7 +274,7 @@ func (n *node) Send(to string, message replication.Message) {
 	if n.isCutOff() || receiver.isCutOff() || message.NeedsPayload() && !message.Complete(n.records[message.Stream.Key(message.Records[0].Slot)]) {
 		return
 	}
-	if n.streamer.machine.SendReference(to, &message) {
+	if len(message.Records) > 0 && time.Now().Before(n.entriesStallUntil) || n.streamer.machine.SendReference(to, &message) {
 		return
 	}
 	encoded := message.Encode(time.Time{})

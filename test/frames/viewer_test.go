@@ -19,6 +19,18 @@ type viewer struct {
 	waitingSince time.Time
 	cursors      [media.TrackCount]cursor
 	received     [media.TrackCount][]receivedFrame
+	// lastEntry is the latest entry that the viewer has taken, and epoch is the newest that it knows of.
+	lastEntry *media.IndexEntry
+	epoch     uint64
+	// furthestChunk is the taken chunk that ends last in the current show and generation, or nil. mapping is that of the latest entry with frames.
+	furthestChunk *media.Chunk
+	mapping       mapping
+}
+
+// mapping gives the frames of a session their positions.
+type mapping struct {
+	session uint64
+	offset  time.Duration
 }
 
 // cursor is the next frame of a track. isDecodable is false after filler.
@@ -40,7 +52,7 @@ func (c *cluster) addViewer(name string) *viewer {
 }
 
 func (v *viewer) addChunk(chunk *media.Chunk) {
-	if !chunk.IsImmediate {
+	if v.epoch = max(v.epoch, chunk.Epoch); !chunk.IsImmediate {
 		v.unreleased = append(v.unreleased[max(len(v.unreleased)-1000, 0):], chunk)
 		return
 	}
@@ -65,7 +77,10 @@ func (v *viewer) takeChunks() {
 		count = len(v.released)
 		v.released = slices.DeleteFunc(v.released, func(chunk *media.Chunk) bool {
 			position := v.cursors[chunk.Track]
-			if position.isDecodable && position.session == chunk.Session && chunk.FirstFrame <= position.next {
+			if position.isDecodable && position.session == chunk.Session && chunk.FirstFrame <= position.next && chunk.Epoch == v.epoch && v.lastEntry.AllowsChunk(chunk) {
+				if v.furthestChunk == nil || chunk.End() > v.furthestChunk.End() {
+					v.furthestChunk = chunk
+				}
 				v.takeFrames(chunk.Track, chunk.Session, chunk.FirstFrame, v.cluster.decodeFrames(chunk.Payload), receivedFrame{isSaved: !chunk.IsImmediate, isStreamed: true})
 				return true
 			}
@@ -113,6 +128,7 @@ func (v *viewer) takeParts() {
 				}
 			}
 		}
+		v.takeEntry(record)
 		for _, trackEntry := range record.Entry.Tracks {
 			if trackEntry.Present {
 				v.takeFrames(trackEntry.Track, record.Entry.Session, trackEntry.FirstFrame, parts[trackEntry.Track], receivedFrame{isSaved: true})
@@ -120,5 +136,31 @@ func (v *viewer) takeParts() {
 		}
 		v.nextIndex, v.waitingSince = v.nextIndex+1, time.Time{}
 		v.takeChunks()
+	}
+}
+
+// takeEntry requires that a new mapping starts after the chunks that the viewer has got.
+func (v *viewer) takeEntry(record *media.IndexRecord) {
+	entry := &record.Entry
+	epoch := media.FirstIndex(media.GenerationOf(entry.Index)) + v.cluster.findTerm(entry.Index)
+	if v.lastEntry == nil || v.lastEntry.EndOfShow || media.GenerationOf(v.lastEntry.Index) != media.GenerationOf(entry.Index) {
+		v.furthestChunk = nil
+	}
+	if v.lastEntry, v.epoch = entry, max(v.epoch, epoch); entry.Hold {
+		return
+	}
+	state, err := record.DecodeOriginState()
+	if err != nil {
+		v.cluster.t.Error(err)
+		return
+	}
+	previous, chunk := v.mapping, v.furthestChunk
+	if v.mapping = (mapping{state.Session, state.Offset}); v.mapping == previous || chunk == nil {
+		return
+	}
+	// An origin may shorten the predicted duration of its own last frame.
+	if entry.Start <= chunk.Start() || epoch > chunk.Epoch && entry.Start < chunk.End()-media.TimestampTolerance {
+		v.cluster.t.Errorf("a new mapping starts %s inside the chunks that the viewer at %s has got (immediate: %t, new session: %t)",
+			chunk.End()-entry.Start, v.name, chunk.IsImmediate, state.Session != chunk.Session)
 	}
 }

@@ -2,14 +2,9 @@ package distribution
 
 import (
 	"slices"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
-
-// maxChunkLead is how far on the timeline a chunk may be ahead of the newest saved entry. It
-// stops an origin that is cut off from the other replicas, and so cannot learn that it is deposed.
-const maxChunkLead = time.Second
 
 // frameCursor is the first frame of a track that follows all that the Sink has received.
 type frameCursor struct {
@@ -64,11 +59,9 @@ func (d *delivery) deliverChunks(track media.Track) {
 
 // mayRelease reports whether viewers may have a chunk from the newest origin that the node knows of.
 func (d *delivery) mayRelease(held *heldChunk) bool {
-	record, entry, generation := d.stream.route.record, d.lastEntry, media.GenerationOf(held.Index)
+	record, generation := d.stream.route.record, media.GenerationOf(held.Index)
 	hasAccess := record != nil && !record.Deleted && held.AccessVersion <= record.AccessVersion && generation <= record.Generation
-	continuesEntry := generation == media.GenerationOf(entry.Index) && held.DiscontinuitySequence == entry.DiscontinuitySequence &&
-		!entry.EndOfShow && held.Start() <= entry.End()+maxChunkLead
-	return held.isReleased() && hasAccess && continuesEntry
+	return held.isReleased() && hasAccess && d.lastEntry.AllowsChunk(held.Chunk)
 }
 
 // announceEnding tells the Sink how much older the first frame of entry is now than the ending chunks were.

@@ -357,7 +357,7 @@ func TestChunksStopSoonAfterTheLastSavedEntry(t *testing.T) {
 			}
 		}
 		missingCount, _ := v.measureChunks(topTrack, last+1, last+20)
-		require.EqualValues(t, maxChunkLead/chunkInterval+1, 20*chunksPerPart-missingCount)
+		require.EqualValues(t, media.MaxChunkLead/chunkInterval, 20*chunksPerPart-missingCount)
 	})
 }
 

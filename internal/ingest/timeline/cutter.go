@@ -101,7 +101,7 @@ type Cutter struct {
 	postponedSilenceStart time.Time
 	// tickedAt is the time of the latest Tick, Start or frame.
 	tickedAt time.Time
-	// earlierChunksEnd is the position up to which earlier origins may have emitted chunks.
+	// earlierChunksEnd is the position up to which viewers may have chunks of earlier origins in the current show.
 	earlierChunksEnd time.Duration
 	// videoStreamedAt is when the latest video chunk was emitted. chunks is the buffer for Streamer.AppendChunks.
 	videoStreamedAt time.Time

@@ -86,6 +86,7 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 	}
 	entry.EndOfShow = next.endsShow && !c.session.hasPendingFrames() && (next.isHold || !c.hasEventFrom(findCaptureEnd(entry)))
 	if entry.CutDelay = now.Sub(findCaptureEnd(entry)).Truncate(time.Microsecond); entry.EndOfShow {
+		c.earlierChunksEnd = 0
 		c.scheduleCarrier(now)
 	}
 	c.updateShowStart(entry)

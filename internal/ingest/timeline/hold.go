@@ -18,8 +18,6 @@ const (
 	maxLiveLateness = time.Second
 	// closingHoldDuration is the length of an entry that only ends a show, carries backlog records or precedes a jump.
 	closingHoldDuration = 40 * time.Millisecond
-	// maxStreamedDuration is how far an origin's chunks reach beyond its saved entries, without a lagging track: one unsaved part and one that is not cut.
-	maxStreamedDuration = 2 * media.MaxPartDuration
 )
 
 // recordProgress takes the arrival of a live frame of a mapped session.
@@ -58,7 +56,7 @@ func (c *Cutter) writeDueHolds(now time.Time) {
 	}
 	for findMissingDuration() >= targetPartDuration {
 		next := c.planHold(targetPartDuration)
-		if missing := findMissingDuration(); missing > maxFillerDuration {
+		if missing := findMissingDuration(); missing > maxFillerDuration && c.findHead() >= c.earlierChunksEnd {
 			// After a burst, capture times are less far behind than positions.
 			next.skippedDuration = max(min(missing, now.Sub(findCaptureEnd(c.last))-holdMargin)-targetPartDuration, 0)
 			next.isDiscontinuous, c.session.state = true, stateUnmapped
@@ -68,13 +66,19 @@ func (c *Cutter) writeDueHolds(now time.Time) {
 	}
 }
 
-// writeHoldsBeforeJump ends with a hold entry that no chunk of an earlier origin covers. Viewers
-// keep such chunks, so they would get no filler, and old video would play beside the audio after the jump.
-func (c *Cutter) writeHoldsBeforeJump() {
-	for c.findHead() < c.earlierChunksEnd {
-		c.writeEntry(c.planHold(targetPartDuration), c.tickedAt)
+// writeHoldsBeforeMapping ends with a hold entry that no chunk of an earlier origin covers. Viewers keep such chunks, so they
+// would get no filler, and old video would play beside the audio of the new mapping. first is the first frame of that mapping.
+func (c *Cutter) writeHoldsBeforeMapping(first *frame) {
+	for isClosing := false; !isClosing; {
+		next := c.planHold(targetPartDuration)
+		if isClosing = c.findHead() >= c.earlierChunksEnd; isClosing {
+			next = c.planHold(closingHoldDuration)
+		}
+		// The outage may be shorter than these entries, whose capture times must not pass those of the frames that follow.
+		excess := findCaptureEnd(c.last).Add(next.end - next.start).Sub(first.findCaptureTime())
+		next.skippedDuration = -max(min(excess, c.last.Duration-time.Millisecond), 0)
+		c.writeEntry(next, c.tickedAt)
 	}
-	c.writeEntry(c.planHold(closingHoldDuration), c.tickedAt)
 }
 
 // openShow writes a hold entry as the first of the generation, unless no track is known.

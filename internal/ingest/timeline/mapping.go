@@ -71,7 +71,7 @@ func (c *Cutter) updateMapping(isFinal bool) bool {
 		session.state = stateUnmapped
 	case first.findPosition()-c.findHead() > maxFillerDuration+c.lag:
 		session.state = stateUnmapped
-		c.writeHoldsBeforeJump()
+		c.writeHoldsBeforeMapping(first)
 	}
 	if session.state == stateUnmapped && (isFinal || !c.awaitsTrack(first)) {
 		c.anchorSession(first)
@@ -98,6 +98,9 @@ func (c *Cutter) awaitsTrack(first *frame) bool {
 // audio frame later, so that the audio continues sample-exactly.
 func (c *Cutter) anchorSession(first *frame) {
 	session := c.session
+	if c.IsLive() && c.findHead() < c.earlierChunksEnd {
+		c.writeHoldsBeforeMapping(first)
+	}
 	session.state, session.offset = stateAnchored, (c.findHead() - first.DecodeTime).Round(time.Microsecond)
 	if audio := session.inputs[media.TrackAudio]; audio != nil && len(audio.pending) > 0 {
 		sound := audio.pending[0]

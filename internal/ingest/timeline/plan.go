@@ -137,9 +137,22 @@ func (c *Cutter) findFrameBoundary(latestEnd time.Duration) time.Duration {
 			considerPosition(last + count*input.frameInterval)
 			considerPosition(last + (count+1)*input.frameInterval)
 		}
+		if distance == media.MaxPartDuration && input.regularCount >= minRegularCount {
+			return input.approachFrameBoundary(head, target, latestEnd)
+		}
 		break
 	}
 	return boundary
+}
+
+// approachFrameBoundary returns the legal end that is nearest to a frame of the regular track i, so that later cuts
+// are at frames again. It returns target if no whole number of frames has a legal length, since they would not stay there.
+func (i *input) approachFrameBoundary(head, target, latestEnd time.Duration) time.Duration {
+	if media.MaxPartDuration/i.frameInterval*i.frameInterval < media.MinPartDuration {
+		return target
+	}
+	last := i.lastDecodeTime + i.session.offset
+	return min(max(last+(target-last).Round(i.frameInterval), head+media.MinPartDuration), latestEnd)
 }
 
 // findForcedCut returns the position of the track's first pending frame that must start

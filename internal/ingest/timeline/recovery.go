@@ -17,6 +17,8 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 	if first := &tail[0].Entry; first.Hold && first.Index == media.FirstIndex(media.GenerationOf(first.Index)) {
 		c.resumedAt = findWriteTime(first)
 	}
+	// The entry before the tail may have allowed chunks.
+	c.earlierChunksEnd = tail[0].Entry.Start + media.MaxChunkLead
 	c.session = newSession(tail[len(tail)-1].FindSession(), now)
 	var segmentStart *media.IndexEntry
 	for _, record := range tail {
@@ -34,6 +36,11 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 			c.excludeDowntime(findWriteTime(entry).Sub(findWriteTime(c.last)))
 		}
 		c.last, c.lastSaved = entry, entry
+		if limit, allowsChunks := entry.FindChunkLimit(); allowsChunks {
+			c.earlierChunksEnd = limit
+		} else if entry.EndOfShow {
+			c.earlierChunksEnd = 0
+		}
 		state, counts, stateErr := readState(record)
 		if err = cmp.Or(err, stateErr); stateErr != nil {
 			state = &media.OriginState{}
@@ -49,7 +56,6 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		last := *c.last
 		c.last, last.EndOfShow = &last, true
 	}
-	c.earlierChunksEnd = c.last.End() + c.lag + maxStreamedDuration
 	c.recoverProgress(now)
 	if err != nil {
 		return fmt.Errorf("continue channel %s at index %d: %w", c.options.Channel, c.nextIndex, err)
