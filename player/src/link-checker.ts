@@ -4,8 +4,9 @@ import { SILENCE_TIMEOUT } from "./failover.js";
 import { probeLink } from "./probe.js";
 import { formatChannelUrl } from "./protocol.js";
 import { ANSWER_TIMEOUT } from "./router.js";
-import { NO_TRANSFER, StatusError } from "./stream.js";
+import { NO_TRANSFER, StatusError, type Stream } from "./stream.js";
 import type { Viewer, ViewerOptions } from "./viewer.js";
+import { offersWebSocket, retryWebSocket } from "./websocket.js";
 
 /** With TLS a probe costs a handshake, or else its rest arrives before the audio. This lets the audio catch up. */
 const FAILED_PROBE_INTERVAL = 3000;
@@ -37,6 +38,18 @@ export class LinkChecker {
     const sessionUrl = `${formatChannelUrl(url, source.channel, source.token)}session?from=${this.viewer.audio.nextIndex}`;
     const check = new ConnectionCheck(sessionUrl, source.clock.roundTrip, () => this.viewer.router.abandonConnection(url));
     this.#silence = { check, readTime };
+  }
+
+  /** Moves video that has fallen back on an ordinary request to a WebSocket, once one opens. */
+  restoreWebSocket(now: number): void {
+    const { router, audio, protocol } = this.viewer;
+    if (protocol === "hls" || now - audio.time >= SILENCE_TIMEOUT) return;
+    const { channel, token } = this.options.source;
+    const url = `${formatChannelUrl(router.edge.url, channel, token)}push`;
+    retryWebSocket(url);
+    const sharesConnection = ({ role, video, maxVideo, state, hasOwnConnection }: Stream) =>
+      role === "active" && (video > 0 || maxVideo > 0) && state !== undefined && !hasOwnConnection;
+    if (router.streams.some(sharesConnection) && offersWebSocket(url)) router.renewStreams(now);
   }
 
   /** Starts a probe if the ladder asks for one. */

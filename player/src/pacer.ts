@@ -77,7 +77,8 @@ export class Pacer {
     this.#highestAge = Math.max(sorted.at(-1 - IGNORED_COUNT) ?? 0, this.#lowestAge);
     const range = this.#highestAge - this.#lowestAge;
     const margin = this.isImmediate ? IMMEDIATE_MARGIN : DEFAULT_MARGIN;
-    const jitterTarget = Math.min(this.#highestAge + margin + range / 2, MAX_TARGET);
+    const isAlwaysLate = this.#ages.length === PERIOD_COUNT && this.#lowestAge > MAX_TARGET;
+    const jitterTarget = Math.min(this.#highestAge + margin + range / 2, isAlwaysLate ? Infinity : MAX_TARGET);
     const target = Math.max(jitterTarget, Math.min(age, this.#ages[1] ?? age) + margin);
     const held = Math.min(this.#arrivalTarget - (now - this.#arrivalTime) / DECAY_DIVISOR, MAX_TARGET);
     this.#arrivalTarget = !isFirst && held - target <= RELEASE_MARGIN + 2 * range ? Math.max(target, held) : target;

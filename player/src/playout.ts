@@ -2,6 +2,7 @@
 import type { ClusterClock } from "./clock.js";
 import { type DisplaySize, FILLER_INIT } from "./fmp4.js";
 import { MAX_DELAY, MAX_TARGET, Pacer } from "./pacer.js";
+import { PART_DURATION } from "./planner.js";
 import { TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
 import { type AudioSpan, TOLERANCE } from "./span.js";
 import { TrackBuffer } from "./track-buffer.js";
@@ -27,8 +28,10 @@ const MIN_JOIN_VIDEO = 180 + RENDER_LEAD;
 /** Audio older than MAX_DELAY is the head of a backlog, unless it keeps arriving that late for STEADY_DURATION. */
 const STEADY_DURATION = 2000;
 const MAX_STEADY_PAUSE = 1200;
-/** The pause that shows that a burst has ended. */
+/** The further wait in which a burst shows itself, by audio that is newer. */
 const BURST_PAUSE = 130;
+/** Once audio has waited this long, neither a pause nor newer audio restarts the wait. Older audio does not count as waiting. */
+const MAX_WAIT = 6000;
 /** How long the element may take for a seek, as into a hole, before it skips. */
 const STUCK_TIMEOUT = 700;
 const MIN_SKIP = 300;
@@ -96,6 +99,11 @@ export class Playout {
   #hasSkipped = false;
   #waitingSince = Infinity;
   #waitingAge = Infinity;
+  /** The first arrival of this stall, and the first that was STEADY_DURATION after waitingSince. */
+  #firstWaitTime = 0;
+  #steadyTime = Infinity;
+  /** True while audio older than MAX_DELAY plays, so a stall needs no second wait. */
+  #isLate = false;
   /** When the last audio arrived, and playableLength just before. */
   #audioTime = 0;
   #arrivalLength = 0;
@@ -232,14 +240,20 @@ export class Playout {
   }
 
   addAudio(now: number, span: AudioSpan): void {
-    const age = this.#options.clock.measureAge(now, span.captureTime);
-    const isUnsteady = age < this.#waitingAge - MIN_SKIP / 3 || now - this.#audioTime > MAX_STEADY_PAUSE;
-    if (this.#waitingSince === Infinity || (this.hasStarted && isUnsteady)) {
-      [this.#waitingSince, this.#waitingAge] = [now, age];
-    }
+    this.#observeWait(now, this.#options.clock.measureAge(now, span.captureTime));
     [this.#audioTime, this.#arrivalLength] = [now, this.playableLength];
     this.#audio.push(span);
     if (span.track === TRACK_AUDIO) this.#pendingAudio.push(span);
+  }
+
+  #observeWait(now: number, age: number): void {
+    const pause = now - this.#audioTime;
+    const isFirst = this.#waitingSince === Infinity || (this.hasStarted && pause > MAX_WAIT - MAX_DELAY);
+    if (isFirst) this.#firstWaitTime = now;
+    const isUnsteady = age < this.#waitingAge - MIN_SKIP / 3 || pause > MAX_STEADY_PAUSE;
+    if (isFirst || (this.hasStarted && isUnsteady && now - this.#firstWaitTime < MAX_WAIT))
+      [this.#waitingSince, this.#waitingAge, this.#steadyTime] = [now, age, Infinity];
+    if (this.#isLate || now - this.#waitingSince >= STEADY_DURATION) this.#steadyTime = Math.min(this.#steadyTime, now);
   }
 
   /** Adds a decodable span. See VideoQueue.add. */
@@ -325,6 +339,7 @@ export class Playout {
     if (element.paused) return;
     if (!isWaiting) [this.#progressTime, this.#hasSkipped] = [now, false];
     const delay = clock.measureAge(now, this.programTime ?? newest.captureTime);
+    this.#isLate &&= delay > MAX_DELAY || this.#needsLateTarget;
     const targetPosition = this.#findTargetPosition(now, newest);
     const shouldSkip = isWaiting ? now - this.#readyTime > STUCK_TIMEOUT : delay > MAX_DELAY;
     const gain = targetPosition - this.position;
@@ -337,7 +352,7 @@ export class Playout {
     const isOverdue = clock.measureAge(now, newest.captureTime + newest.end - newest.start) + RENDER_LEAD > this.pacer.overdueAge;
     const isDraining = isOverdue && this.bufferLength < LOW_BUFFER && delay < MAX_DELAY - DRAINING_DELAY;
     // A target above MAX_DELAY must not slow timely audio into being late.
-    const minRate = delay > MAX_DELAY - DRAINING_DELAY && delay < MAX_DELAY + DRAINING_DELAY ? 1 : 0;
+    const minRate = !this.#isLate && delay > MAX_DELAY - DRAINING_DELAY && delay < MAX_DELAY + DRAINING_DELAY ? 1 : 0;
     const rate = isDraining ? DRAINING_RATE : Math.max(this.pacer.updateRate(delay), minRate);
     this.#setRate(rate);
   }
@@ -353,7 +368,7 @@ export class Playout {
   #handleWaiting(): void {
     const { element } = this.#options;
     if (!this.isPlaying || element.seeking || element.readyState >= element.HAVE_FUTURE_DATA) return;
-    [this.isPlaying, this.#waitingSince] = [false, Infinity];
+    [this.isPlaying, this.#waitingSince, this.#steadyTime] = [false, Infinity, Infinity];
     this.update(performance.now());
   }
 
@@ -364,13 +379,19 @@ export class Playout {
     return Math.max(latest, this.#audio.find(({ end }) => end > latest)?.start ?? latest);
   }
 
+  /** Whether the arrivals need a delay above MAX_DELAY. */
+  get #needsLateTarget(): boolean {
+    return this.pacer.minTarget > Math.max(MAX_DELAY, this.#options.minDelay);
+  }
+
   #tryStart(now: number, newest: AudioSpan): void {
     const { element, clock } = this.#options;
     const video = this.#video?.ranges ?? [];
     if (element.readyState < element.HAVE_METADATA && video.length > 0) return;
-    const isStale = clock.measureAge(now, newest.captureTime) > MAX_DELAY;
-    const pause = now - this.#audioTime;
-    const isSteady = this.#audioTime - this.#waitingSince >= STEADY_DURATION && pause >= BURST_PAUSE && pause <= MAX_STEADY_PAUSE;
+    // A path that wavers around MAX_DELAY would stall at every turn, so it counts as beyond it.
+    const maxAge = MAX_DELAY - (this.hasStarted && this.#needsLateTarget ? PART_DURATION : 0);
+    const isStale = clock.measureAge(now, newest.captureTime) > maxAge;
+    const isSteady = now - this.#steadyTime >= BURST_PAUSE && now - this.#audioTime <= MAX_STEADY_PAUSE;
     if (isStale && !isSteady) {
       element.playbackRate = 0; // Otherwise the element would play the stale audio by itself.
       return;
@@ -407,7 +428,7 @@ export class Playout {
     }
     if (this.hasStarted || !this.#isPositioned || position > this.position + TOLERANCE) this.#seekTo(position);
     const isFirstStart = !this.hasStarted;
-    [this.isPlaying, this.hasStarted, this.#readyTime] = [true, true, now];
+    [this.isPlaying, this.hasStarted, this.#readyTime, this.#isLate] = [true, true, now, isStale];
     if (!isFirstStart) return;
     this.#progressTime = now;
     this.#play();

@@ -233,6 +233,7 @@ export class Viewer implements RouterHost {
   #startBackgroundRequests(now: number): void {
     this.#linkChecker.checkConnection(now);
     if (this.sessions.isDue(now)) this.sessions.refresh(now);
+    this.#linkChecker.restoreWebSocket(now);
     this.#linkChecker.startProbe(now);
   }
 

@@ -1,13 +1,17 @@
 // A browser sends all requests to an HTTPS edge over one HTTP/2 connection, where audio would wait behind video
 // that cannot be cancelled. A WebSocket has a connection of its own, which the page can close. Times are in ms.
+import { fetchUncached } from "./connection.js";
 import { StatusError } from "./stream.js";
 
-/** Covers three round trips of 600 ms. */
-const HANDSHAKE_TIMEOUT = 2000;
+/** Covers three round trips of 300 ms. After it, an answer to an ordinary request shows that the path is not at fault. */
+const SLOW_HANDSHAKE = 1000;
+/** Covers the 5 s for which Chromium delays a WebSocket after many have failed. */
+const HANDSHAKE_TIMEOUT = 7000;
 /** Covers a session request. */
 const SPARE_TIMEOUT = 3000;
-/** How long requests avoid WebSockets to an origin where one has failed and an ordinary request has not. */
-const FAILURE_MEMORY = 60_000;
+/** The interval at which a WebSocket is tried again doubles from the first to the second. */
+const MIN_RETRY_INTERVAL = 2000;
+const MAX_RETRY_INTERVAL = 60_000;
 /** This plus a status is the code with which an edge closes the WebSocket of a request that has failed. */
 const CLOSE_CODE_BASE = 4000;
 
@@ -17,9 +21,19 @@ interface Connection {
   close(): void;
 }
 
-/** The connections that wait for their query, by URL, and the time of the last failure, by origin. */
+/** The connections that wait for their query, by URL. */
 const spares = new Map<string, Connection>();
-const failureTimes = new Map<string, number>();
+/** The origins where a WebSocket has failed and an ordinary request has not, and when to try one again. */
+const retryTimes = new Map<string, number>();
+/** The last interval before a retry, by origin, until a request has had a WebSocket. */
+const retryIntervals = new Map<string, number>();
+
+function recordFailure(url: string): void {
+  const { origin } = new URL(url);
+  const interval = Math.min(2 * (retryIntervals.get(origin) ?? MIN_RETRY_INTERVAL / 2), MAX_RETRY_INTERVAL);
+  retryIntervals.set(origin, interval);
+  retryTimes.set(origin, performance.now() + interval);
+}
 
 function connect(url: string): Connection {
   // After close, a browser still reads all that a proxy has buffered. It drops the connection of a frame that is removed.
@@ -31,7 +45,8 @@ function connect(url: string): Connection {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => resolve(socket);
     const fail = () => reject(new Error("the edge did not accept a WebSocket"));
-    socket.onclose = controller.signal.onabort = fail;
+    // A WebSocket that a content security policy blocks has only an error event.
+    socket.onerror = socket.onclose = controller.signal.onabort = fail;
     setTimeout(fail, HANDSHAKE_TIMEOUT);
   });
   const close = () => {
@@ -44,16 +59,32 @@ function connect(url: string): Connection {
 
 /** Reports whether a request for url may use a WebSocket. Without TLS, each request has its own connection anyway. */
 export function offersWebSocket(url: string): boolean {
-  if (!url.startsWith("https:") || !globalThis.document) return false;
-  return performance.now() - (failureTimes.get(new URL(url).origin) ?? -Infinity) >= FAILURE_MEMORY;
+  return url.startsWith("https:") && globalThis.document !== undefined && !retryTimes.has(new URL(url).origin);
+}
+
+function keepSpare(url: string, spare: Connection): void {
+  spares.set(url, spare);
+  setTimeout(() => spares.get(url) === spare && spares.delete(url) && spare.close(), SPARE_TIMEOUT);
+}
+
+/** Connects to url, which has no query, if WebSockets have failed there and a retry is due. No request waits for that. */
+export function retryWebSocket(url: string): void {
+  if (retryTimes.size === 0 || !url.startsWith("https:")) return;
+  const { origin } = new URL(url);
+  if (performance.now() < (retryTimes.get(origin) ?? Infinity)) return;
+  retryTimes.set(origin, Infinity);
+  const spare = connect(url);
+  const handleOpen = () => {
+    retryTimes.delete(origin);
+    spares.get(url)?.close();
+    keepSpare(url, spare);
+  };
+  spare.opened.then(handleOpen, () => recordFailure(url));
 }
 
 /** Connects to url, which has no query, for a request that follows soon. */
 export function prepareWebSocket(url: string): void {
-  if (!offersWebSocket(url) || spares.has(url)) return;
-  const spare = connect(url);
-  spares.set(url, spare);
-  setTimeout(() => spares.get(url) === spare && spares.delete(url) && spare.close(), SPARE_TIMEOUT);
+  if (offersWebSocket(url) && !spares.has(url)) keepSpare(url, connect(url));
 }
 
 /** Returns the messages of socket as the body of a response. It fails with StatusError if the edge rejects the request. */
@@ -81,13 +112,24 @@ export async function fetchOverWebSocket(
   spares.delete(url);
   const { opened, close } = spare ?? connect(`${url}?${query}`);
   signal.addEventListener("abort", close, { once: true });
-  const socket = await opened.catch(() => undefined);
+  let socket: WebSocket | undefined;
+  // The comparison outlives this request, whose caller may give up sooner than the handshake does.
+  const compareWithFetch = async () => {
+    await fetchUncached(url, { method: "HEAD", signal: AbortSignal.timeout(HANDSHAKE_TIMEOUT) });
+    if (socket) return;
+    if (offersWebSocket(url)) recordFailure(url);
+    close();
+  };
+  const timer = setTimeout(() => compareWithFetch().catch(() => {}), SLOW_HANDSHAKE);
+  socket = await opened.catch(() => undefined);
+  clearTimeout(timer);
   signal.throwIfAborted();
   if (socket && socket.readyState === socket.OPEN) {
+    retryIntervals.delete(new URL(url).origin);
     if (spare) socket.send(query);
     return readMessages(socket, signal);
   }
   const response = await fetchResponse();
-  failureTimes.set(new URL(url).origin, performance.now());
+  if (offersWebSocket(url)) recordFailure(url);
   return response;
 }

@@ -92,8 +92,11 @@ func (p *Pacer) ObserveArrival(now, age time.Duration) {
 	if p.IsImmediate {
 		arrivalMargin = immediateMargin
 	}
-	// A wide range predicts arrivals beyond it.
-	target := min(p.highestAge+arrivalMargin+ageRange/2, MaxTarget)
+	// A wide range predicts arrivals beyond it. Stalls buy nothing on a path that misses MaxTarget in every period.
+	target := p.highestAge + arrivalMargin + ageRange/2
+	if p.usedCount < periodCount || p.lowestAge <= MaxTarget {
+		target = min(target, MaxTarget)
+	}
 	// A path that has become slower, even than MaxTarget, is played late instead of with constant stalls.
 	target = max(target, min(age, p.ages[min(1, p.usedCount-1)])+arrivalMargin)
 	if held := min(p.arrivalTarget-(now-p.arrivalTime)/decayDivisor, MaxTarget); !isFirst && held-target <= releaseMargin+2*ageRange {

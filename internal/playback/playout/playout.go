@@ -29,9 +29,10 @@ const (
 	// By then the silence is too long anyway, and late audio is better than none.
 	steadyDuration = 2 * time.Second
 	maxSteadyPause = 1200 * time.Millisecond
-	// burstPause without another part shows that a burst has ended.
+	// burstPause is the further wait in which a burst shows itself, by audio that is newer.
 	burstPause = 130 * time.Millisecond
-	// maxAge is the age at which audio is dropped without having played.
+	// maxAge is the age at which audio is dropped without having played. Once audio has
+	// waited that long, neither a pause nor newer audio restarts the wait.
 	maxAge = 6 * time.Second
 	// While audio or video is overdue and less than lowBuffer is left, it plays at drainingRate, as in the
 	// browser player. That adds no delay for a span that arrives in time, and at most lowBuffer for any other.
@@ -47,6 +48,8 @@ const (
 	maxBufferedParts = 256
 	// roundingError is the largest distance between spans that are contiguous in ticks.
 	roundingError = time.Microsecond
+
+	never = time.Duration(math.MaxInt64)
 )
 
 // Part is the timing of one received part or chunk. A Buffer merges consecutive chunks with one Index.
@@ -140,6 +143,8 @@ type Buffer struct {
 	arrivalTime time.Duration
 	// waitingSince and waitingAge track the progress of a backlog during a stall.
 	waitingSince, waitingAge time.Duration
+	// steadyTime is the first arrival that was steadyDuration after waitingSince, or never.
+	steadyTime time.Duration
 	// isLate is true while such steadily late audio plays. Otherwise the delay stays
 	// within maxDelay, which is ladder.MaxDelay unless the caller asks for a higher target.
 	isLate   bool
@@ -218,9 +223,7 @@ func (b *Buffer) observeArrival(now time.Duration) {
 // AddAudio appends the next part or chunk of the master clock.
 func (b *Buffer) AddAudio(now time.Duration, part Part) {
 	b.observeArrival(now)
-	if age := now - part.Captured; len(b.audio) == 0 || b.started && (age < b.waitingAge-minSkip/3 || now-b.audio[len(b.audio)-1].arrived > maxSteadyPause) {
-		b.waitingSince, b.waitingAge = now, age
-	}
+	b.observeWait(now, now-part.Captured)
 	part.arrived = now
 	if count := len(b.audio); count > 0 && b.audio[count-1].isContinuedBy(part) {
 		last := &b.audio[count-1]
@@ -229,6 +232,17 @@ func (b *Buffer) AddAudio(now time.Duration, part Part) {
 		b.audio = append(b.audio, part)
 	}
 	b.Advance(now)
+}
+
+// observeWait records the arrival of audio with age, before it is buffered.
+func (b *Buffer) observeWait(now, age time.Duration) {
+	count := len(b.audio)
+	if count == 0 || b.started && now-b.audio[0].arrived < maxAge && (age < b.waitingAge-minSkip/3 || now-b.audio[count-1].arrived > maxSteadyPause) {
+		b.waitingSince, b.waitingAge, b.steadyTime = now, age, never
+	}
+	if b.isLate || now-b.waitingSince >= steadyDuration {
+		b.steadyTime = min(b.steadyTime, now)
+	}
 }
 
 // AddVideo adds decodable video. It replaces what has not played of a lower rendition,
@@ -338,14 +352,14 @@ func (b *Buffer) tryStart(now time.Duration) {
 		b.audio = b.audio[:0]
 		return
 	}
-	isSteady := newest.arrived-b.waitingSince >= steadyDuration || b.isLate
-	isStale := now-newest.Captured > b.maxDelay
-	if isStale && (!isSteady || now-newest.arrived < burstPause) {
+	// A path that wavers around maxDelay would stall at every turn, so it counts as beyond it.
+	isStale := now-newest.Captured > b.maxDelay || b.started && b.needsLateTarget() && now-newest.Captured > b.maxDelay-ladder.PartDuration
+	if isStale && now-burstPause < b.steadyTime {
 		return
 	}
 	b.isLate = isStale
 	if b.started {
-		if now-b.audio[0].Captured > b.maxDelay && now-newest.arrived < burstPause/10 {
+		if now-b.audio[0].Captured > b.maxDelay && now-newest.arrived < burstPause/10 && now-b.waitingSince < burstPause {
 			return // The skip lands nearer to the target after the rest of this burst.
 		}
 		b.playing, b.clock = true, now
@@ -374,6 +388,9 @@ func (b *Buffer) tryStart(now time.Duration) {
 	b.playing, b.started, b.clock = true, true, now
 	b.beginPart(position)
 }
+
+// needsLateTarget reports whether the arrivals need a delay above maxDelay.
+func (b *Buffer) needsLateTarget() bool { return b.Pacer.MinTarget() > b.maxDelay }
 
 // findEarlyStart returns the latest point that has minJoinVideo after it, or an audioIndex of -1.
 func (b *Buffer) findEarlyStart(now time.Duration) (audioIndex int, position time.Duration) {
@@ -423,7 +440,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.delay > b.maxDelay {
 		first, _ := b.findTargetPosition(b.clock, b.Pacer.Target())
 		gain := b.audio[first].Captured - b.audio[0].Captured
-		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 {
+		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 && !(b.isLate && b.needsLateTarget()) {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured
@@ -432,7 +449,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.rate == drainingRate {
 		b.flushVideo() // A span has one rate.
 	}
-	b.isLate = b.isLate && b.delay > b.maxDelay
+	b.isLate = b.isLate && (b.delay > b.maxDelay || b.needsLateTarget())
 	if b.rate = b.Pacer.UpdateRate(b.delay); !b.isLate && b.delay > b.maxDelay-maxSlowdown {
 		b.rate = max(b.rate, 1)
 	}

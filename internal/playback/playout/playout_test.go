@@ -27,12 +27,53 @@ type fixture struct {
 	audio, video []Span
 	skips        [][2]uint64
 	rungs        []int
+	form         form
 }
 
-func newFixture() *fixture {
-	f := new(fixture)
-	f.Buffer = New(f, 700*time.Millisecond)
+// form is the number of spans in which each part arrives.
+type form int
+
+// runWithEachForm runs test with whole parts, and with chunks of 20 ms.
+func runWithEachForm(t *testing.T, test func(t *testing.T, form form)) {
+	t.Run("parts", func(t *testing.T) { test(t, 1) })
+	t.Run("chunks", func(t *testing.T) { test(t, 10) })
+}
+
+// split returns the spans in which part arrives.
+func (f form) split(part Part) (spans []Part) {
+	duration := (part.End - part.Start) / time.Duration(f)
+	for offset := time.Duration(0); offset < part.End-part.Start; offset += duration {
+		span := part
+		span.Start, span.End, span.Captured = part.Start+offset, part.Start+offset+duration, part.Captured+offset
+		spans = append(spans, span)
+	}
+	return spans
+}
+
+// add delivers all spans of part at now.
+func (f *fixture) add(now time.Duration, part Part) {
+	for _, span := range f.form.split(part) {
+		f.addSpan(now, span)
+	}
+}
+
+func (f *fixture) addSpan(now time.Duration, span Part) {
+	if span.Track == media.TrackAudio {
+		f.AddAudio(now, span)
+	} else {
+		f.AddVideo(now, span)
+	}
+}
+
+func newEmptyFixture(form form, minDelay time.Duration) *fixture {
+	f := &fixture{form: form}
+	f.Buffer = New(f, minDelay)
 	f.IsLive = true
+	return f
+}
+
+func newFixture(form form) *fixture {
+	f := newEmptyFixture(form, 700*time.Millisecond)
 	f.Pacer.ObserveArrival(0, arrivalAge)
 	return f
 }
@@ -41,12 +82,13 @@ func newFixture() *fixture {
 func runWithEachRelease(t *testing.T, test func(t *testing.T, createFixture func() *fixture, expectedDelay time.Duration)) {
 	for release, margin := range map[string]time.Duration{"immediate": 50 * time.Millisecond, "saved": 100 * time.Millisecond} {
 		t.Run(release, func(t *testing.T) {
-			test(t, func() *fixture {
-				f := new(fixture)
-				f.Buffer = New(f, 0)
-				f.Pacer.IsImmediate, f.IsLive = release == "immediate", true
-				return f
-			}, arrivalAge+margin)
+			runWithEachForm(t, func(t *testing.T, form form) {
+				test(t, func() *fixture {
+					f := newEmptyFixture(form, 0)
+					f.Pacer.IsImmediate = release == "immediate"
+					return f
+				}, arrivalAge+margin)
+			})
 		})
 	}
 }
@@ -70,38 +112,38 @@ func buildPart(track media.Track, index uint64) Part {
 // receive delivers the parts [from, until) of tracks, each age after its capture.
 func (f *fixture) receive(from, until uint64, age time.Duration, tracks ...media.Track) {
 	for index := from; index < until; index++ {
-		for _, track := range tracks {
-			if part := buildPart(track, index); track == media.TrackAudio {
-				f.AddAudio(part.Captured+age, part)
-			} else {
-				f.AddVideo(part.Captured+age, part)
+		for _, span := range f.form.split(buildPart(media.TrackAudio, index)) {
+			for _, span.Track = range tracks {
+				f.addSpan(span.Captured+age, span)
 			}
+			f.Advance(span.Captured + age + 3*(span.End-span.Start)/4)
 		}
-		f.Advance(time.Duration(index)*partDuration + age + 3*partDuration/4)
 	}
 }
 
 func TestLateVideoSlowsTheAudioBrieflyAndIsShownFromItsArrival(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
-	f.receive(5, 7, arrivalAge, media.TrackAudio)
-	f.AddAudio(1900*time.Millisecond, buildPart(media.TrackAudio, 7))
-	f.AddVideo(1950*time.Millisecond, buildPart(media.VideoTrack(0), 5))
-	f.Close(1960 * time.Millisecond)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+		f.receive(5, 7, arrivalAge, media.TrackAudio)
+		f.add(1900*time.Millisecond, buildPart(media.TrackAudio, 7))
+		f.add(1950*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+		f.Close(1960 * time.Millisecond)
 
-	// The last lowBuffer of video played at half speed. By 1,850 ms the audio had continued without it.
-	last := f.video[len(f.video)-1]
-	assert.Equal(t, 1950*time.Millisecond, last.Start)
-	assert.InDelta(t, 1100, last.MediaStart.Milliseconds(), 30)
-	for position := 1; position < len(f.audio); position++ {
-		assert.Equal(t, f.audio[position-1].End, f.audio[position].Start, "audio does not stop for video")
-		assert.LessOrEqual(t, f.audio[position].Delay, 700*time.Millisecond+lowBuffer)
-	}
-	assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs[:2])
+		// The last lowBuffer of video played at half speed. By 1,850 ms the audio had continued without it.
+		last := f.video[len(f.video)-1]
+		assert.Equal(t, 1950*time.Millisecond, last.Start)
+		assert.InDelta(t, 1100, last.MediaStart.Milliseconds(), 30)
+		for position := 1; position < len(f.audio); position++ {
+			assert.Equal(t, f.audio[position-1].End, f.audio[position].Start, "audio does not stop for video")
+			assert.LessOrEqual(t, f.audio[position].Delay, 700*time.Millisecond+lowBuffer)
+		}
+		assert.Equal(t, []int{0, ladder.AudioOnly}, f.rungs[:2])
+	})
 }
 
 func TestChunksPlayAsTheirPart(t *testing.T) {
-	f := newFixture()
+	f := newFixture(1)
 	for frame := range time.Duration(50) {
 		chunk := Part{Track: media.TrackAudio, Index: uint64(frame / 5), Start: frame * partDuration / 5, End: (frame + 1) * partDuration / 5, Captured: frame * partDuration / 5}
 		f.AddAudio(chunk.Captured+arrivalAge, chunk)
@@ -116,121 +158,137 @@ func TestChunksPlayAsTheirPart(t *testing.T) {
 }
 
 func TestLowerRenditionYieldsToBufferedVideo(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 3, arrivalAge, media.TrackAudio, media.VideoTrack(0))
-	f.receive(3, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1))
-	f.receive(5, 8, arrivalAge, media.TrackAudio, media.VideoTrack(1))
-	f.receive(8, 10, arrivalAge, media.TrackAudio, media.VideoTrack(1), media.VideoTrack(0))
-	f.Close(time.Minute)
-	assert.Equal(t, []int{0, 1, 0, Hold}, f.rungs)
-	assert.Equal(t, uint64(9), f.video[9].Index, "each part is shown once")
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 3, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+		f.receive(3, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0), media.VideoTrack(1))
+		f.receive(5, 8, arrivalAge, media.TrackAudio, media.VideoTrack(1))
+		f.receive(8, 10, arrivalAge, media.TrackAudio, media.VideoTrack(1), media.VideoTrack(0))
+		f.Close(time.Minute)
+		assert.Equal(t, []int{0, 1, 0, Hold}, f.rungs)
+		assert.Equal(t, uint64(9), f.video[9].Index, "each part is shown once")
+	})
 }
 
 func TestShortStallIsCaughtUpWithoutASkip(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 5, arrivalAge, media.TrackAudio)
-	for index := uint64(5); index < 9; index++ {
-		f.AddAudio(2200*time.Millisecond, buildPart(media.TrackAudio, index))
-	}
-	f.receive(9, 50, arrivalAge, media.TrackAudio)
-	assert.Equal(t, 1200*time.Millisecond, f.audio[6].Delay)
-	assert.InDelta(t, 700, f.Delay().Milliseconds(), 20)
-	assert.Empty(t, f.skips)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		for index := uint64(5); index < 9; index++ {
+			f.add(2200*time.Millisecond, buildPart(media.TrackAudio, index))
+		}
+		f.receive(9, 50, arrivalAge, media.TrackAudio)
+		assert.Equal(t, 1200*time.Millisecond, f.audio[6].Delay)
+		assert.InDelta(t, 700, f.Delay().Milliseconds(), 20)
+		assert.Empty(t, f.skips)
+	})
 }
 
 func TestOverdueAudioPostponesTheStall(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
-	f.AddAudio(1760*time.Millisecond, buildPart(media.TrackAudio, 5))
-	f.AddVideo(1760*time.Millisecond, buildPart(media.VideoTrack(0), 5))
-	f.receive(6, 20, 650*time.Millisecond, media.TrackAudio, media.VideoTrack(0))
-	assert.Equal(t, []int{0}, f.rungs)
-	for _, spans := range [][]Span{f.audio, f.video} {
-		for position := 1; position < len(spans); position++ {
-			require.Equal(t, spans[position-1].MediaEnd, spans[position].MediaStart)
-			require.Equal(t, spans[position-1].End, spans[position].Start)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 5, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+		f.add(1760*time.Millisecond, buildPart(media.TrackAudio, 5))
+		f.add(1760*time.Millisecond, buildPart(media.VideoTrack(0), 5))
+		f.receive(6, 20, 650*time.Millisecond, media.TrackAudio, media.VideoTrack(0))
+		assert.Equal(t, []int{0}, f.rungs)
+		for _, spans := range [][]Span{f.audio, f.video} {
+			for position := 1; position < len(spans); position++ {
+				require.Equal(t, spans[position-1].MediaEnd, spans[position].MediaStart)
+				require.Equal(t, spans[position-1].End, spans[position].Start)
+			}
 		}
-	}
+	})
 }
 
 func TestStaleBacklogIsSkipped(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 5, arrivalAge, media.TrackAudio)
-	for index := uint64(5); index < 25; index++ {
-		f.AddAudio(5*time.Second+time.Duration(index)*10*time.Millisecond, buildPart(media.TrackAudio, index))
-	}
-	f.receive(25, 60, arrivalAge, media.TrackAudio)
-	require.NotEmpty(t, f.skips)
-	assert.Equal(t, uint64(5), f.skips[0][0])
-	for _, span := range f.audio {
-		assert.LessOrEqual(t, span.Delay, ladder.MaxDelay)
-	}
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 5, arrivalAge, media.TrackAudio)
+		for index := uint64(5); index < 25; index++ {
+			f.add(5*time.Second+time.Duration(index)*10*time.Millisecond, buildPart(media.TrackAudio, index))
+		}
+		f.receive(25, 60, arrivalAge, media.TrackAudio)
+		require.NotEmpty(t, f.skips)
+		assert.Equal(t, uint64(5), f.skips[0][0])
+		for _, span := range f.audio {
+			assert.LessOrEqual(t, span.Delay, ladder.MaxDelay)
+		}
+	})
 }
 
 func TestStallsNeverRaiseTheDelayAboveItsLimit(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 2000 {
-		f := newFixture()
-		f.receive(0, 5, arrivalAge, media.TrackAudio)
-		// After a stall, five parts arrive at an uneven rate, and then the path recovers.
-		now := 2200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
-		for index := uint64(5); index < 30; index++ {
-			part := buildPart(media.TrackAudio, index)
-			f.AddAudio(now, part)
-			next := max(now, part.End+arrivalAge)
-			if index < 10 {
-				next += time.Duration(random.Int64N(int64(300 * time.Millisecond)))
+	runWithEachForm(t, func(t *testing.T, form form) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 2000 {
+			f := newFixture(form)
+			f.receive(0, 5, arrivalAge, media.TrackAudio)
+			// After a stall, five parts arrive at an uneven rate, and then the path recovers.
+			now := 2200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
+			for index := uint64(5); index < 30; index++ {
+				part := buildPart(media.TrackAudio, index)
+				f.add(now, part)
+				next := max(now, part.End+arrivalAge)
+				if index < 10 {
+					next += time.Duration(random.Int64N(int64(300 * time.Millisecond)))
+				}
+				for ; now+25*time.Millisecond < next; now += 25 * time.Millisecond {
+					f.Advance(now)
+				}
+				now = next
 			}
-			for ; now+25*time.Millisecond < next; now += 25 * time.Millisecond {
-				f.Advance(now)
+			for _, span := range f.audio {
+				require.LessOrEqual(t, span.End-span.MediaEnd, ladder.MaxDelay+time.Microsecond)
+				require.LessOrEqual(t, span.Delay, ladder.MaxDelay+time.Microsecond)
 			}
-			now = next
 		}
-		for _, span := range f.audio {
-			require.LessOrEqual(t, span.End-span.MediaEnd, ladder.MaxDelay+time.Microsecond)
-			require.LessOrEqual(t, span.Delay, ladder.MaxDelay+time.Microsecond)
-		}
-	}
+	})
 }
 
 func TestOldAudioPlaysOnlyAfterALongSilence(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 500 {
-		f := newFixture()
-		f.receive(0, 5, arrivalAge, media.TrackAudio)
-		// The age of the parts takes a random walk around the limit, and the pacer follows it.
-		now, age := 1500*time.Millisecond, 1700*time.Millisecond
-		for index := uint64(5); index < 80; index++ {
-			part := buildPart(media.TrackAudio, index)
-			age = min(max(age+time.Duration(random.NormFloat64()*float64(100*time.Millisecond)), 1600*time.Millisecond), 2800*time.Millisecond)
-			for ; now+25*time.Millisecond < part.Captured+age; now += 25 * time.Millisecond {
-				f.Advance(now)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		random := rand.New(rand.NewPCG(3, 4))
+		for range 500 {
+			f := newFixture(form)
+			f.receive(0, 5, arrivalAge, media.TrackAudio)
+			// The age of the parts takes a random walk around the limit, and the pacer follows it.
+			now, age := 1500*time.Millisecond, 1700*time.Millisecond
+			for index := uint64(5); index < 80; index++ {
+				part := buildPart(media.TrackAudio, index)
+				age = min(max(age+time.Duration(random.NormFloat64()*float64(100*time.Millisecond)), 1600*time.Millisecond), 2800*time.Millisecond)
+				for ; now+25*time.Millisecond < part.Captured+age; now += 25 * time.Millisecond {
+					f.Advance(now)
+				}
+				f.Pacer.ObserveArrival(now, now-part.Captured)
+				f.add(now, part)
 			}
-			f.Pacer.ObserveArrival(now, now-part.Captured)
-			f.AddAudio(now, part)
+			if first := slices.IndexFunc(f.audio, func(span Span) bool { return span.Delay > 1850*time.Millisecond }); first > 0 {
+				require.GreaterOrEqual(t, f.audio[first].Start-f.audio[first-1].End, 2*time.Second)
+			}
 		}
-		if first := slices.IndexFunc(f.audio, func(span Span) bool { return span.Delay > 1850*time.Millisecond }); first > 0 {
-			require.GreaterOrEqual(t, f.audio[first].Start-f.audio[first-1].End, 2*time.Second)
-		}
-	}
+	})
 }
 
 func TestMinDelayMayExceedTheUsualLimit(t *testing.T) {
-	f := newFixture()
-	f.Buffer = New(f, 3*time.Second)
-	f.receive(0, 150, arrivalAge, media.TrackAudio)
-	assert.InDelta(t, 3000, f.Delay().Milliseconds(), 50)
-	assert.Empty(t, f.skips)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.Buffer = New(f, 3*time.Second)
+		f.receive(0, 150, arrivalAge, media.TrackAudio)
+		assert.InDelta(t, 3000, f.Delay().Milliseconds(), 50)
+		assert.Empty(t, f.skips)
+	})
 }
 
 func TestSteadilyLatePathPlaysUntilMaxAge(t *testing.T) {
-	f := newFixture()
-	f.Pacer.ObserveArrival(0, 3*time.Second)
-	f.receive(0, 30, 3*time.Second, media.TrackAudio)
-	assert.InDelta(t, 3100, f.Delay().Milliseconds(), 100)
-	f.receive(30, 60, maxAge+time.Second, media.TrackAudio)
-	assert.Equal(t, uint64(29), f.audio[len(f.audio)-1].Index)
-	assert.Equal(t, Hold, f.Rung())
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.Pacer.ObserveArrival(0, 3*time.Second)
+		f.receive(0, 30, 3*time.Second, media.TrackAudio)
+		assert.InDelta(t, 3100, f.Delay().Milliseconds(), 100)
+		f.receive(30, 60, maxAge+time.Second, media.TrackAudio)
+		assert.Equal(t, uint64(29), f.audio[len(f.audio)-1].Index)
+		assert.Equal(t, Hold, f.Rung())
+	})
 }
 
 func TestClockIgnoresQueueingAndFollowsDrift(t *testing.T) {
@@ -250,11 +308,15 @@ func (f *fixture) receivePaced(count uint64, findAge func(index uint64) time.Dur
 	var now time.Duration
 	for index := range count {
 		part := buildPart(media.TrackAudio, index)
-		for arrival := max(now, part.Captured+findAge(index)); now < arrival; now = min(now+10*time.Millisecond, arrival) {
-			f.Advance(now)
+		firstArrival := part.Captured + findAge(index)
+		for _, span := range f.form.split(part) {
+			// The delay of the first chunk holds back the others, as in one response.
+			for arrival := max(now, firstArrival, span.Captured+arrivalAge); now < arrival; now = min(now+10*time.Millisecond, arrival) {
+				f.Advance(now)
+			}
+			f.Pacer.ObserveArrival(now, now-span.Captured)
+			f.addSpan(now, span)
 		}
-		f.Pacer.ObserveArrival(now, now-part.Captured)
-		f.AddAudio(now, part)
 	}
 }
 
@@ -274,24 +336,21 @@ func TestLatePartsThatArriveInTimeAddNoDelay(t *testing.T) {
 }
 
 // newLongFixture returns a fixture with 280 ms of buffer.
-func newLongFixture() *fixture {
-	f := new(fixture)
-	f.Buffer = New(f, 780*time.Millisecond)
-	f.IsLive = true
-	return f
-}
+func newLongFixture(form form) *fixture { return newEmptyFixture(form, 780*time.Millisecond) }
 
 func TestLatePartsWithinAMinimumDelayAddNoDelay(t *testing.T) {
-	f := newLongFixture()
-	f.receivePaced(300, func(index uint64) time.Duration {
-		if index%15 == 14 {
-			return arrivalAge + 120*time.Millisecond
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newLongFixture(form)
+		f.receivePaced(300, func(index uint64) time.Duration {
+			if index%15 == 14 {
+				return arrivalAge + 120*time.Millisecond
+			}
+			return arrivalAge
+		})
+		for _, span := range f.audio {
+			require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
 		}
-		return arrivalAge
 	})
-	for _, span := range f.audio {
-		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
-	}
 }
 
 func TestAnnouncedHandoverDoesNotStallOrRaiseTheDelayForLong(t *testing.T) {
@@ -323,21 +382,23 @@ func (f *fixture) receiveWithUnannouncedPause() {
 }
 
 func TestUnannouncedPauseDoesNotStallWithAMinimumDelay(t *testing.T) {
-	f := newLongFixture()
-	f.receiveWithUnannouncedPause()
-	assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
-	for _, span := range f.audio[60:] {
-		require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
-	}
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newLongFixture(form)
+		f.receiveWithUnannouncedPause()
+		assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+		for _, span := range f.audio[60:] {
+			require.InDelta(t, 780, span.Delay.Milliseconds(), 15, "delay of part %d", span.Index)
+		}
+	})
 }
 
 func TestUnannouncedPauseDoesNotStall(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-14", func(t *testing.T) {
-		f := new(fixture)
-		f.Buffer = New(f, 0)
-		f.IsLive = true
-		f.receiveWithUnannouncedPause()
-		assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		knownbug.ExpectFailure(t, "LIVE-14", func(t *testing.T) {
+			f := newEmptyFixture(form, 0)
+			f.receiveWithUnannouncedPause()
+			assert.Equal(t, []int{ladder.AudioOnly}, f.rungs)
+		})
 	})
 }
 
@@ -361,13 +422,15 @@ func (f *fixture) playThroughJitter(seed uint64) iter.Seq2[time.Duration, Span] 
 }
 
 func TestDelayIsNormalFiveSecondsAfterAFault(t *testing.T) {
-	for seed := range uint64(200) {
-		for recovered, span := range newLongFixture().playThroughJitter(seed) {
-			if recovered >= 5*time.Second {
-				require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+	runWithEachForm(t, func(t *testing.T, form form) {
+		for seed := range uint64(200) {
+			for recovered, span := range newLongFixture(form).playThroughJitter(seed) {
+				if recovered >= 5*time.Second {
+					require.InDelta(t, 780, span.Delay.Milliseconds(), 50, "seed %d: delay of part %d", seed, span.Index)
+				}
 			}
 		}
-	}
+	})
 }
 
 // A short buffer has 180 to 230 ms more to catch up.
@@ -387,20 +450,22 @@ func TestShortDelayReturnsSoonAfterAFault(t *testing.T) {
 }
 
 func TestVideoThatASkipInterruptsIsReportedWithoutFurtherVideo(t *testing.T) {
-	f := newFixture()
-	f.receive(0, 4, arrivalAge, media.TrackAudio, media.VideoTrack(0))
-	// The audio jumps on the timeline from the middle of a part of video.
-	audio := buildPart(media.TrackAudio, 4)
-	audio.End -= partDuration / 2
-	for index := uint64(4); index < 8; index++ {
-		f.AddVideo(audio.Captured+arrivalAge, buildPart(media.VideoTrack(0), index))
-	}
-	f.AddAudio(audio.Captured+arrivalAge, audio)
-	for count := range uint64(5) {
-		later := buildPart(media.TrackAudio, 20+count)
-		later.Captured = audio.End + time.Duration(count)*partDuration
-		f.AddAudio(later.Captured+arrivalAge, later)
-	}
+	runWithEachForm(t, func(t *testing.T, form form) {
+		f := newFixture(form)
+		f.receive(0, 4, arrivalAge, media.TrackAudio, media.VideoTrack(0))
+		// The audio jumps on the timeline from the middle of a part of video.
+		audio := buildPart(media.TrackAudio, 4)
+		audio.End -= partDuration / 2
+		for index := uint64(4); index < 8; index++ {
+			f.add(audio.Captured+arrivalAge, buildPart(media.VideoTrack(0), index))
+		}
+		f.add(audio.Captured+arrivalAge, audio)
+		for count := range uint64(5) {
+			later := buildPart(media.TrackAudio, 20+count)
+			later.Captured = audio.End + time.Duration(count)*partDuration
+			f.add(later.Captured+arrivalAge, later)
+		}
 
-	assert.Equal(t, audio.End, f.video[len(f.video)-1].MediaEnd)
+		assert.Equal(t, audio.End, f.video[len(f.video)-1].MediaEnd)
+	})
 }
