@@ -23,14 +23,23 @@ type loadMonitor struct {
 	lag, batchShift atomic.Int64
 	// writeCount counts the batches since the last measurement.
 	writeCount atomic.Int64
+	// measureQueueDelay is the argument of SetQueueDelaySource, or nil.
+	measureQueueDelay atomic.Pointer[func() time.Duration]
 }
 
 func (m *loadMonitor) getBatchInterval() time.Duration {
 	return minBatchInterval << m.batchShift.Load()
 }
 
-// GetLag returns how late this node's goroutines have recently run, on average. Its peers see it as PeerStatus.PeerLag.
+// GetLag returns how long this node's live work has recently waited for a thread or in a queue, on average.
+// Its peers see it as PeerStatus.PeerLag.
 func (t *Transport) GetLag() time.Duration { return time.Duration(t.load.lag.Load()) }
+
+// SetQueueDelaySource makes GetLag include the result of measureQueueDelay, the age of the oldest work in
+// a service's queues. A goroutine that waits for a lock is not runnable, so the scheduler does not show it.
+func (t *Transport) SetQueueDelaySource(measureQueueDelay func() time.Duration) {
+	t.load.measureQueueDelay.Store(&measureQueueDelay)
+}
 
 // monitorLoad returns when ctx ends.
 func (t *Transport) monitorLoad(ctx context.Context) {
@@ -47,11 +56,15 @@ func (t *Transport) monitorLoad(ctx context.Context) {
 		// A goroutine that a timer wakes runs before those that already wait.
 		runtime.Gosched()
 		now := t.clock.Monotonic()
+		delay := now - dueAt
+		if measureQueueDelay := t.load.measureQueueDelay.Load(); measureQueueDelay != nil {
+			delay = max(delay, (*measureQueueDelay)())
+		}
 		// A single pause, however long, is over when it is measured.
-		averageLag += (min(now-dueAt, max(previousLag, lagSamples*tickInterval)) - averageLag) / lagSamples
+		averageLag += (min(delay, max(previousLag, lagSamples*tickInterval)) - averageLag) / lagSamples
 		// A slow node takes few measurements, so two late ones in a row count at once. One pause does not.
-		lag := max(averageLag, min(now-dueAt, previousLag))
-		previousLag = now - dueAt
+		lag := max(averageLag, min(delay, previousLag))
+		previousLag = delay
 		for _, open := range t.sockets {
 			if busySince := time.Duration(open.busySince.Load()); busySince != 0 {
 				lag = max(lag, now-busySince)

@@ -11,7 +11,6 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/bitrate"
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
@@ -101,34 +100,6 @@ func (c *channel) sendRoute(host *connection) {
 	host.answeredAt = time.Now()
 }
 
-func (c *channel) startOrigin(origin *replica.Origin, recordRefreshed <-chan struct{}) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	select {
-	case <-origin.Done():
-		// Its successor may already have started.
-		return
-	default:
-	}
-	// The callback waits for the mutex, so no notice is lost while the tail is read.
-	origin.OnSaved(func(notice media.SaveNotice) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.show != nil && c.show.origin == origin {
-			c.show.handleSaved(notice)
-		}
-	})
-	c.replaceShow(newShow(c.service, origin, recordRefreshed))
-}
-
-func (c *channel) stopOrigin(origin *replica.Origin) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.show != nil && c.show.origin == origin {
-		c.replaceShow(nil)
-	}
-}
-
 func (c *channel) replaceShow(replacement *show) {
 	if c.show != nil {
 		c.show.close()
@@ -136,15 +107,6 @@ func (c *channel) replaceShow(replacement *show) {
 	c.show = replacement
 	for host := range c.connections {
 		c.sendRoute(host)
-	}
-}
-
-func (c *channel) tick() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.show != nil && c.show.tick() {
-		go c.show.origin.Release()
-		c.replaceShow(nil)
 	}
 }
 

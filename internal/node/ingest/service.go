@@ -72,8 +72,9 @@ type Service struct {
 	// unfinishedShows has plan.ShowInterrupted or plan.ShowRunning for each replicated channel whose show has not ended.
 	unfinishedShows atomic.Pointer[map[string]string]
 
-	mutex    sync.Mutex // guards channels and their referenceCount
-	channels map[string]*channel
+	mutex         sync.Mutex // guards channels, their referenceCount and originWorkers
+	channels      map[string]*channel
+	originWorkers map[*originWorker]struct{}
 }
 
 type boundListener struct {
@@ -86,6 +87,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	s := &Service{
 		env: env, replicas: replicas, reader: replica.NewReader(env), metrics: newMetrics(env.Metrics),
 		outbox: webhook.NewOutbox(env), registry: registry.NewClient(env), archive: newEventArchive(env), channels: map[string]*channel{},
+		originWorkers: map[*originWorker]struct{}{},
 	}
 	s.relay = gateway.Gateway{
 		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true, FindReconnectURL: s.findReconnectURL,
@@ -125,7 +127,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 		s.listeners = append(s.listeners, boundListener{listener, endpoint.handler})
 	}
 	s.repair = newArchiveRepair(s.archive, replicas)
-	replicas.OnOrigin(s.adoptOrigin)
+	replicas.OnOrigin(s.runOrigin)
 	replicas.SetFrameSaver(s.saveFrames)
 	transport.Serve(env.Transport, methodSaveFrames, s.serveSaveFrames)
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
@@ -163,11 +165,7 @@ func (s *Service) Run(ctx context.Context) error {
 	workers.Go(func() { s.repair.run(ctx) })
 	workers.Go(func() { periodic.Run(ctx, archiveExpiryInterval, s.archive.removeExpiredFiles) })
 	workers.Go(func() { newShowMonitor(s).run(ctx) })
-	periodic.Run(ctx, tickInterval, func() {
-		for _, channel := range s.listChannels() {
-			channel.tick()
-		}
-	})
+	periodic.Run(ctx, tickInterval, s.requestTicks)
 	return nil
 }
 
@@ -208,16 +206,6 @@ func (s *Service) releaseChannel(released *channel) {
 	if released.referenceCount--; released.referenceCount == 0 {
 		delete(s.channels, released.id)
 	}
-}
-
-func (s *Service) adoptOrigin(origin *replica.Origin) {
-	channel := s.retainChannel(origin.Channel())
-	channel.startOrigin(origin, s.startRecordRefresh(origin))
-	go func() {
-		<-origin.Done()
-		channel.stopOrigin(origin)
-		s.releaseChannel(channel)
-	}()
 }
 
 // startRecordRefresh returns a channel that is closed once this node has the record that

@@ -54,8 +54,8 @@ type show struct {
 	closed chan struct{}
 }
 
-func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan struct{}) *show {
-	now, tail, nextIndex := service.env.Transport.Now(), origin.Tail(), origin.NextIndex()
+func newShow(service *Service, log *inheritedLog, recordRefreshed <-chan struct{}) *show {
+	now, origin, tail, nextIndex := service.env.Transport.Now(), log.Origin, log.tail, log.nextIndex
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
 		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}),
@@ -75,7 +75,7 @@ func newShow(service *Service, origin *replica.Origin, recordRefreshed <-chan st
 	s.isTakeover = s.lastSaved != nil && !s.lastSaved.EndOfShow
 	var err error
 	s.cutter, err = timeline.NewCutter(timeline.Options{
-		Channel: origin.Channel(), Log: origin, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
+		Channel: origin.Channel(), Log: log, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)

@@ -44,7 +44,10 @@ type acquisition struct {
 func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) {
 	call := acquisition{channel: channel}
 	for {
-		origin, changed, err := s.tryAcquire(&call)
+		var origin *Origin
+		var changed <-chan struct{}
+		var err error
+		s.call(func() { origin, changed, err = s.tryAcquire(&call) })
 		if origin != nil || err != nil {
 			return origin, err
 		}
@@ -58,14 +61,12 @@ func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) 
 	}
 }
 
-// tryAcquire returns the result of the call, or a channel to wait on.
+// tryAcquire returns the result of the call, or a channel to wait on. It requires s.mutex.
 func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error) {
 	channel, found := s.env.Directory.FindChannel(call.channel)
 	if !found {
 		return nil, nil, fmt.Errorf("channel %s does not exist", call.channel)
 	}
-	s.lock()
-	defer s.unlock()
 	s.applyChannel(channel)
 	stream := replication.StreamID{Channel: channel.ID, Generation: channel.Generation}
 	status := s.machine.GetStatus(stream)

@@ -250,10 +250,9 @@ func (s *Service) findCurrentStream(id string) (replication.StreamID, bool) {
 	return replication.StreamID{Channel: id, Generation: channel.Generation}, true
 }
 
-func (s *Service) getStatus(stream replication.StreamID) replication.Status {
-	s.lock()
-	defer s.unlock()
-	return s.machine.GetStatus(stream)
+func (s *Service) getStatus(stream replication.StreamID) (status replication.Status) {
+	s.call(func() { status = s.machine.GetStatus(stream) })
+	return status
 }
 
 // streamCounts sums the status of the streams in which this node has a replica index.

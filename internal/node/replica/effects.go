@@ -10,27 +10,6 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/store"
 )
 
-type eventKind uint8
-
-const (
-	eventChunk eventKind = iota
-	eventChunksSaved
-	eventPart
-	eventSaved
-	eventDurable
-)
-
-// event is a callback that must run without Service.mutex.
-type event struct {
-	kind        eventKind
-	notice      media.SaveNotice
-	epoch       uint64
-	payload     []byte
-	origin      *Origin
-	chunk       *media.Chunk
-	chunkNotice *media.ChunkNotice
-}
-
 // pendingEffects collects what the machine decides while Service.mutex is held.
 type pendingEffects struct {
 	outbox          *replication.Outbox
@@ -77,51 +56,6 @@ func (s *Service) scrubStore(ctx context.Context) {
 	s.store.Scrub(ctx, func(key media.PartKey) {
 		_, _ = s.readStore(key) // It starts the repair.
 	})
-}
-
-func (s *Service) dispatchEvents(ctx context.Context) {
-	var events []event
-	for {
-		select {
-		case <-s.eventsQueued:
-		case <-ctx.Done():
-			return
-		}
-		s.mutex.Lock()
-		events, s.events = s.events, events[:0]
-		s.mutex.Unlock()
-		for position := range events {
-			s.dispatchEvent(&events[position])
-		}
-		clear(events)
-	}
-}
-
-func (s *Service) dispatchEvent(e *event) {
-	if e.kind == eventDurable {
-		if callback := e.origin.onSaved.Load(); callback != nil {
-			(*callback)(e.notice)
-		}
-		return
-	}
-	for _, observer := range s.observers {
-		switch e.kind {
-		case eventChunk:
-			observer.OnChunk(e.chunk)
-		case eventChunksSaved:
-			observer.OnChunksSaved(e.chunkNotice)
-		case eventPart:
-			observer.OnPart(media.Part{PartKey: e.notice.PartKey, Payload: e.payload}, e.epoch)
-		default:
-			observer.OnSaved(e.notice)
-		}
-	}
-	// A viewer that changes its rendition waits for the new demand, so each audio chunk checks it too.
-	if stream, slot := replication.SplitKey(e.notice.PartKey); (e.kind == eventPart || e.kind == eventSaved) && slot.IsEntry() {
-		s.renewDemand(stream, e.kind == eventPart)
-	} else if e.kind == eventChunk && !e.chunk.Track.IsVideo() {
-		s.renewDemand(replication.StreamID{Channel: e.chunk.Channel, Generation: media.GenerationOf(e.chunk.Epoch)}, false)
-	}
 }
 
 // qualifyEpoch returns an epoch that also increases from one generation to the next.
@@ -179,7 +113,9 @@ func (e *effects) OnSaved(stream replication.StreamID, record replication.Record
 func (e *effects) OnDurable(stream replication.StreamID, record replication.Record) {
 	if origin := e.origins[stream.Channel]; origin != nil && origin.stream == stream {
 		e.metrics.observeSave(record.Track, e.env.Transport.Now().Sub(time.UnixMilli(record.Time)))
-		e.events = append(e.events, event{kind: eventDurable, notice: buildNotice(stream, &record), origin: origin})
+		if callback := origin.onSaved.Load(); callback != nil {
+			(*callback)(buildNotice(stream, &record))
+		}
 	}
 }
 

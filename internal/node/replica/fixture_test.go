@@ -127,6 +127,7 @@ func (f *fixture) startService(node *servicetest.Node) {
 	f.prepareService(service)
 	// An origin leaves a node that is short of CPU, as every node is on a busy test machine.
 	service.readCPUTime = func() time.Duration { return 0 }
+	service.readBusyTime = service.readCPUTime
 	service.getLag = func(name string) time.Duration {
 		if _, isSlow := f.slowNodes.Load(name); isSlow {
 			return time.Second

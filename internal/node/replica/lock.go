@@ -3,37 +3,67 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
-// maxQueuedActions is the length of the action queue at which a caller waits for Service.mutex.
+// maxQueuedActions is the length of the action queue at which submit waits for Service.mutex.
 const maxQueuedActions = 1 << 14
 
-// actionQueue has the work of callers that must not wait for Service.mutex: the links' reader,
-// whose delay would look like congestion, and hundreds of hosts, which would queue up before it.
+// actionQueue has the work that the next holder of Service.mutex does for other goroutines. With hundreds of
+// waiters, a mutex passes from one to the next at the pace of the scheduler, and is idle in between.
 type actionQueue struct {
 	mutex   sync.Mutex // guards actions
 	actions []func()
 	// spare is the previous value of actions. Service.mutex guards it.
 	spare []func()
 	wake  chan struct{}
+	// hasWaitingCaller is true while a goroutine in Service.call waits for Service.mutex.
+	hasWaitingCaller atomic.Bool
+	// meter counts the time in which Service.mutex is held as busy.
+	meter queueMeter
+}
+
+// add appends action, and returns the length of the queue.
+func (q *actionQueue) add(action func()) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.actions = append(q.actions, action); len(q.actions) == 1 {
+		q.meter.markQueued()
+	}
+	return len(q.actions)
 }
 
 // submit runs action under s.mutex, now or soon, and after the actions that were submitted before.
+// It waits only if the queue is full.
 func (s *Service) submit(action func()) {
-	s.queue.mutex.Lock()
-	s.queue.actions = append(s.queue.actions, action)
-	isFull := len(s.queue.actions) >= maxQueuedActions
-	s.queue.mutex.Unlock()
-	switch {
-	case isFull:
-		s.lock()
-		s.unlock()
-	case s.mutex.TryLock():
+	switch length := s.queue.add(action); {
+	case length >= maxQueuedActions:
+		s.call(func() {})
+	case length == 1 && s.mutex.TryLock():
 		s.runActions()
 		s.unlock()
 	default:
 		notify(s.queue.wake)
 	}
+}
+
+// call is submit that returns once action has run. Use it in place of lock for work that each channel or request does.
+func (s *Service) call(action func()) {
+	if s.mutex.TryLock() {
+		defer s.unlock()
+		s.runActions()
+		action()
+		return
+	}
+	done := make(chan struct{})
+	s.queue.add(func() { action(); close(done) })
+	if s.queue.hasWaitingCaller.CompareAndSwap(false, true) {
+		s.mutex.Lock()
+		s.queue.hasWaitingCaller.Store(false)
+		s.runActions()
+		s.unlock()
+	}
+	<-done
 }
 
 // lock acquires s.mutex and runs the submitted actions.
@@ -46,6 +76,7 @@ func (s *Service) runActions() {
 	s.queue.mutex.Lock()
 	actions := s.queue.actions
 	s.queue.actions = s.queue.spare[:0]
+	s.queue.meter.startBatch()
 	s.queue.mutex.Unlock()
 	for _, action := range actions {
 		action()
@@ -64,8 +95,11 @@ func (s *Service) unlock() {
 	s.outbox.Flush()
 	s.streaming.Flush()
 	if len(s.events) > 0 {
-		notify(s.eventsQueued)
+		s.eventQueue.add(s.events)
+		clear(s.events)
+		s.events = s.events[:0]
 	}
+	s.queue.meter.finishBatch()
 }
 
 // serveActions runs the actions that were submitted while s.mutex was held.

@@ -31,7 +31,7 @@ type metrics struct {
 	flushSeconds                       *prometheus.HistogramVec
 	entrySaveSeconds, mediaSaveSeconds prometheus.Observer
 	chunkAgeSeconds                    prometheus.Observer
-	rebuiltParts                       prometheus.Counter
+	rebuiltParts, droppedEvents        prometheus.Counter
 	originChanges, generations         prometheus.Counter
 	replacements, backgroundBytes      prometheus.Counter
 	refusedParts, refusedWrites        prometheus.Counter
@@ -59,6 +59,7 @@ func newMetrics(service *Service) *metrics {
 	})
 	m.chunkAgeSeconds, m.collectors = chunkAge, append(m.collectors, chunkAge)
 	m.rebuiltParts = addCounter("livedge_replica_rebuilt_parts_total", "Parts that this follower rebuilt from chunks.")
+	m.droppedEvents = addCounter("livedge_replica_dropped_events_total", "Chunks, parts and notices that this node did not pass to its relays, because too many were queued.")
 	m.originChanges = addCounter("livedge_replica_origin_starts_total", "Times that this node became a channel's origin.")
 	m.generations = addCounter("livedge_replica_generations_total", "New generations that this node started.")
 	m.replacements = addCounter("livedge_replica_replacements_total", "Replica replacements that this node proposed.")

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/sobel-market/livedge/internal/delivery/stage"
@@ -19,6 +20,10 @@ type Origin struct {
 	onSaved atomic.Pointer[func(media.SaveNotice)]
 	// streamedTracks is a media.TrackSet. Each lease and each entry updates it.
 	streamedTracks atomic.Uint32
+	// backlogCreditBytes are granted, and not yet returned by TakeBacklogCredit.
+	backlogCreditBytes atomic.Int64
+	// lostSlots has each replication.Slot that is found lost, and not yet reported by IsSlotLost.
+	lostSlots sync.Map
 
 	// Service.mutex guards the fields below.
 	isClosed bool
@@ -64,11 +69,11 @@ func (s *Service) closeOrigin(origin *Origin) {
 
 // withLock runs action under the service's mutex, unless the origin is done.
 func (o *Origin) withLock(action func(*Service)) {
-	o.service.lock()
-	defer o.service.unlock()
-	if !o.isClosed {
-		action(o.service)
-	}
+	o.service.call(func() {
+		if !o.isClosed {
+			action(o.service)
+		}
+	})
 }
 
 // submit is withLock without the wait.
@@ -102,28 +107,32 @@ func (o *Origin) Done() <-chan struct{} { return o.done }
 func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextIndex }
 
 // IsSaved reports whether this node knows the slot to be saved, and may tell the host so.
-func (o *Origin) IsSaved(track media.Track, index uint64) bool {
-	s, slot := o.service, replication.Slot{Index: index, Track: track}
-	s.lock()
-	defer s.unlock()
-	return s.machine.GetSlotState(o.stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(o.stream, slot)
+func (o *Origin) IsSaved(track media.Track, index uint64) (isSaved bool) {
+	o.service.call(func() { isSaved = o.service.isConfirmed(o.stream, replication.Slot{Index: index, Track: track}) })
+	return isSaved
+}
+
+// isConfirmed is Origin.IsSaved for a caller that holds s.mutex.
+func (s *Service) isConfirmed(stream replication.StreamID, slot replication.Slot) bool {
+	return s.machine.GetSlotState(stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(stream, slot)
 }
 
 // IsSlotLost reports whether a slot may have been saved and has no copy left, so that it takes no content.
-func (o *Origin) IsSlotLost(track media.Track, index uint64) (isLost bool) {
-	o.withLock(func(s *Service) {
-		isLost = s.machine.GetSlotState(o.stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
+// It never blocks, so on a busy node only a later call returns true.
+func (o *Origin) IsSlotLost(track media.Track, index uint64) bool {
+	slot := replication.Slot{Index: index, Track: track}
+	o.submit(func(s *Service) {
+		if s.machine.GetSlotState(o.stream, slot) == replication.SlotLost {
+			o.lostSlots.Store(slot, struct{}{})
+		}
 	})
+	_, isLost := o.lostSlots.LoadAndDelete(slot)
 	return isLost
 }
 
 // FindSaved returns the notice of a slot for which IsSaved holds.
-func (o *Origin) FindSaved(track media.Track, index uint64) (notice media.SaveNotice, found bool) {
-	notice.PartKey = o.stream.Key(replication.Slot{Index: index, Track: track})
-	if o.IsSaved(track, index) {
-		notice.Size, notice.Hash, found = o.service.store.Describe(notice.PartKey)
-	}
-	return notice, found
+func (o *Origin) FindSaved(track media.Track, index uint64) (media.SaveNotice, bool) {
+	return o.ReadSavedSlots(index, index+1).FindSaved(track, index)
 }
 
 // Append starts to save part and never blocks. Index records must be consecutive,
@@ -153,12 +162,12 @@ func (o *Origin) Append(part media.Part) {
 }
 
 // OnSaved sets the function that is called for each slot that becomes saved from
-// now on, inherited ones included. It runs on another goroutine and must not block.
+// now on, inherited ones included. It runs under the service's mutex, and must neither block nor call the service.
 func (o *Origin) OnSaved(callback func(media.SaveNotice)) { o.onSaved.Store(&callback) }
 
 // SetReachable names the other replicas that the host can reach, best first. The origin prefers them as successors.
 func (o *Origin) SetReachable(nodes []string) {
-	o.withLock(func(s *Service) {
+	o.submit(func(s *Service) {
 		home := ""
 		for _, name := range nodes {
 			if node, _ := s.env.Directory.Members().FindNode(name); s.isCurrent(o.stream) && node.Region == s.channels[o.Channel()].Region && !node.Draining {
@@ -174,9 +183,16 @@ func (o *Origin) CountLiveRenditions() int {
 	return replication.Cutoff(math.Float64frombits(o.service.videoCutoff.Load())).CountRenditions(o.Channel())
 }
 
-// TakeBacklogCredit returns how many of the requestedBytes of its backlog the host may send now.
+// TakeBacklogCredit returns how many of the requestedBytes of its backlog the host may send now. It never
+// blocks, so on a busy node a later call returns the grant. Calls must not be concurrent.
 func (o *Origin) TakeBacklogCredit(requestedBytes int) (grantedBytes int) {
-	o.withLock(func(s *Service) { grantedBytes = s.machine.TakeBacklogCredit(o.stream, requestedBytes) })
+	o.submit(func(s *Service) {
+		if missingBytes := requestedBytes - int(o.backlogCreditBytes.Load()); missingBytes > 0 {
+			o.backlogCreditBytes.Add(int64(s.machine.TakeBacklogCredit(o.stream, missingBytes)))
+		}
+	})
+	grantedBytes = min(int(o.backlogCreditBytes.Load()), requestedBytes)
+	o.backlogCreditBytes.Add(-int64(grantedBytes))
 	return grantedBytes
 }
 

@@ -70,11 +70,15 @@ func (s *Service) serveReads() {
 	transport.Serve(s.env.Transport, rangeMethod, s.handleRange)
 }
 
-func (s *Service) handleRange(_ context.Context, caller string, request rangeRequest) (indexRange, error) {
+func (s *Service) handleRange(_ context.Context, caller string, request rangeRequest) (answer indexRange, err error) {
+	s.call(func() { answer = s.describeRange(caller, request) })
+	return answer, nil
+}
+
+// describeRange requires s.mutex.
+func (s *Service) describeRange(caller string, request rangeRequest) indexRange {
 	stream := replication.StreamID{Channel: request.Channel, Generation: request.Generation}
 	latest, _ := s.findCurrentStream(request.Channel)
-	s.lock()
-	defer s.unlock()
 	status := s.machine.GetStatus(stream)
 	answer := indexRange{Repaired: status.Repaired, Searching: status.Searching, Version: status.Version, LatestGeneration: latest.Generation}
 	// The cutoff moves in steps. Entries that are past retention and that the next step removes
@@ -86,7 +90,7 @@ func (s *Service) handleRange(_ context.Context, caller string, request rangeReq
 	answer.FirstMissing, answer.OlderEnd = s.machine.FindUncopiedRange(stream, request.UnixMilliseconds)
 	answer.SearchesCaller = s.machine.IsUnsearched(stream, caller)
 	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
-	return answer, nil
+	return answer
 }
 
 // getExpiryStep returns the longest time by which the cutoff follows retention, if the clocks are right.
@@ -100,7 +104,9 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	state, version := s.describeSlot(key, reader.Len() > 0)
+	var state replication.SlotState
+	var version uint64
+	s.call(func() { state, version = s.describeSlot(key, reader.Len() > 0) })
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
 	if state == slotUnsaved {
 		record, err := s.readStore(key)
@@ -118,11 +124,9 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	return response, nil
 }
 
-// describeSlot returns the state and the version for a response of readMethod.
+// describeSlot returns the state and the version for a response of readMethod. It requires s.mutex.
 func (s *Service) describeSlot(key media.PartKey, isExtended bool) (replication.SlotState, uint64) {
 	stream, slot := replication.SplitKey(key)
-	s.lock()
-	defer s.unlock()
 	state, status := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream)
 	switch {
 	case isExtended && s.machine.HasUnsavedPart(stream, slot):
@@ -138,16 +142,17 @@ func (s *Service) describeSlot(key media.PartKey, isExtended bool) (replication.
 	return state, status.Version
 }
 
-func (s *Service) getSlotState(key media.PartKey) replication.SlotState {
-	s.lock()
-	defer s.unlock()
-	return s.machine.GetSlotState(replication.SplitKey(key))
+func (s *Service) getSlotState(key media.PartKey) (state replication.SlotState) {
+	s.call(func() { state = s.machine.GetSlotState(replication.SplitKey(key)) })
+	return state
 }
 
 func (s *Service) getConfirmation(key media.PartKey) (isWithheld, isProvisional bool) {
-	s.lock()
-	defer s.unlock()
-	return s.machine.IsWithheld(replication.SplitKey(key)), s.machine.IsProvisional(replication.SplitKey(key))
+	stream, slot := replication.SplitKey(key)
+	s.call(func() {
+		isWithheld, isProvisional = s.machine.IsWithheld(stream, slot), s.machine.IsProvisional(stream, slot)
+	})
+	return isWithheld, isProvisional
 }
 
 // readSaved returns the slot's record, or the zero Record unless it is saved and readable here.

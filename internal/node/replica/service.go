@@ -45,7 +45,7 @@ type Registry interface {
 }
 
 // Observer receives the live parts of every channel that this node replicates.
-// Calls come from one goroutine and must not block.
+// Calls come from one goroutine and must not block. An observer that falls far behind misses chunks first, and entries last.
 type Observer interface {
 	// GetChunkDemand returns the tracks of channel that the observer needs as chunks. It is called after each entry and audio chunk.
 	GetChunkDemand(channel string) media.TrackSet
@@ -81,19 +81,21 @@ type Service struct {
 	// getPeer and getDiskHealth return the state of a link and of the store.
 	getPeer       func(name string) transport.PeerStatus
 	getDiskHealth func() store.Health
-	readCPUTime   func() time.Duration
+	// readCPUTime and readBusyTime return the fields of replication.NodeState, and busyTime is the last result of measureBusyTime.
+	readCPUTime, readBusyTime func() time.Duration
+	busyTime                  time.Duration
 	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
 	videoCutoff atomic.Uint64
 	// isHandoverDue is true while the node is leaving. Every show reads it.
 	isHandoverDue atomic.Bool
 	background    *backgroundSender
 	ranges        *rangeSender
-	eventsQueued  chan struct{}
+	eventQueue    eventQueue
 	queue         actionQueue
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
 	baselineChannels atomic.Pointer[map[string]bool]
 
-	mutex     sync.Mutex // guards the fields below; use lock and unlock
+	mutex     sync.Mutex // guards the fields below; use submit, call, or lock and unlock
 	machine   *replication.Machine
 	streaming *streaming.Machine
 	// isChannelRepaired is the argument of SetRepairCheck.
@@ -137,18 +139,18 @@ type Service struct {
 func New(env *service.Environment, registry Registry) (*Service, error) {
 	s := &Service{
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {}, isChannelRepaired: func(string) bool { return true },
-		eventsQueued: make(chan struct{}, 1), queue: actionQueue{wake: make(chan struct{}, 1)},
+		eventQueue: eventQueue{wake: make(chan struct{}, 1)}, queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
 		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
 		otherChannels: map[string]appliedVersion{}, holds: expiryHolds{peers: map[string]peerHold{}},
 		demands: map[string]media.TrackSet{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
-	s.readCPUTime = threads.ReadCPUTime
+	s.readCPUTime, s.readBusyTime = threads.ReadCPUTime, s.measureBusyTime
 	s.videoCutoff.Store(math.Float64bits(float64(replication.NoCutoff)))
 	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
-	s.ranges = newRangeSender(s)
+	s.ranges, s.eventQueue.droppedEvents = newRangeSender(s), s.metrics.droppedEvents
 	s.machine.SetRangeSender(s.ranges)
 	var err error
 	s.store, err = store.Open(store.Options{
@@ -182,6 +184,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	s.serveReads()
 	s.serveSilenceChecks()
 	s.serveRetentionChecks()
+	env.Transport.SetQueueDelaySource(s.measureQueueDelay)
 	env.Transport.Handle(replication.LinkKind, s.handleMessages)
 	env.Transport.Handle(streaming.LinkKind, s.handleStreamingMessage)
 	return s, nil
@@ -234,7 +237,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) tick() {
-	health, cpuTime := s.getDiskHealth(), s.readCPUTime()
+	health, cpuTime, busyTime := s.getDiskHealth(), s.readCPUTime(), s.readBusyTime()
 	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	s.lock()
 	defer s.unlock()
@@ -244,7 +247,7 @@ func (s *Service) tick() {
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DelaysHandovers: s.updateHandoverDelay(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		RefusesChunks: s.refusesChunks, EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
-		CPUTime: cpuTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
+		CPUTime: cpuTime, BusyTime: busyTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.streaming.Tick(time.Since(s.startedAt))
@@ -254,15 +257,15 @@ func (s *Service) tick() {
 }
 
 func (s *Service) handleFlush(writes []replication.Write) {
-	s.lock()
-	defer s.unlock()
-	if last := &writes[len(writes)-1]; last.Kind == replication.WriteChunk {
-		s.streaming.OnFlushed(uint64(last.Time))
-		return
-	}
-	for position := range writes {
-		s.machine.OnFlushed(writes[position])
-	}
+	s.call(func() {
+		if last := &writes[len(writes)-1]; last.Kind == replication.WriteChunk {
+			s.streaming.OnFlushed(uint64(last.Time))
+			return
+		}
+		for position := range writes {
+			s.machine.OnFlushed(writes[position])
+		}
+	})
 }
 
 func (s *Service) expire(ctx context.Context) {

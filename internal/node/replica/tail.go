@@ -79,8 +79,17 @@ func (o *Origin) readRecords(first, end uint64, requiredCount int, timeout time.
 	getKey := func(position int) media.PartKey {
 		return o.stream.Key(replication.Slot{Index: first + uint64(position)})
 	}
+	isSaved := make([]bool, len(records))
+	o.service.call(func() {
+		for position := range isSaved {
+			isSaved[position] = o.service.machine.GetSlotState(replication.SplitKey(getKey(position))) == replication.SlotSaved
+		}
+	})
 	for position := range records {
-		records[position].payload = o.service.readSaved(getKey(position)).Payload
+		if isSaved[position] {
+			stored, _ := o.service.readStore(getKey(position)) // A record that is not readable here is a gap.
+			records[position].payload = stored.Payload
+		}
 	}
 	olderContext, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

@@ -12,6 +12,7 @@ import (
 func (s *Service) IgnoreTestLoad(isRunning func(name string) bool) {
 	s.getLag = func(string) time.Duration { return 0 }
 	s.readCPUTime = func() time.Duration { return 0 }
+	s.readBusyTime = s.readCPUTime
 	s.getPeer = func(name string) transport.PeerStatus {
 		status := s.env.Transport.Peer(name)
 		status.Silent = status.Silent && !isRunning(name)

@@ -22,14 +22,16 @@ const (
 
 // cpuMeter relates a node's CPU time to the parts that it handles, so that no cost depends on the kind of machine.
 type cpuMeter struct {
-	// utilization is the share of NodeState.Cores in use, and reservedUtilization the cost of origins that it lacks so far.
+	// coreShare is the share of NodeState.Cores in use, and busyShare the growth of NodeState.BusyTime.
+	coreShare, busyShare float64
+	// utilization is the larger of those, and reservedUtilization the cost of origins that it lacks so far.
 	utilization, reservedUtilization float64
 	// capacity is the highest utilization that the node is likely to get. It is
 	// below 1 after it was saturated at a lower one, as on a machine that it shares.
 	capacity float64
 	// liveRate and backgroundRate are parts a second. The counts are those since the last update.
 	liveRate, backgroundRate, liveCount, backgroundCount float64
-	cpuTime                                              time.Duration
+	cpuTime, busyTime                                    time.Duration
 }
 
 // weighPart returns the number of parts that a payload of size bytes counts as.
@@ -51,13 +53,15 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	weight := getWeight(elapsed, cpuSmoothing)
 	addSample := func(average *float64, amount float64) { *average += weight * (amount/elapsed.Seconds() - *average) }
 	if node.Cores > 0 {
-		addSample(&c.utilization, (node.CPUTime-c.cpuTime).Seconds()/node.Cores)
+		addSample(&c.coreShare, (node.CPUTime-c.cpuTime).Seconds()/node.Cores)
 	}
+	addSample(&c.busyShare, (node.BusyTime - c.busyTime).Seconds())
+	c.utilization = max(c.coreShare, c.busyShare)
 	addSample(&c.liveRate, c.liveCount)
 	addSample(&c.backgroundRate, c.backgroundCount)
 	c.reservedUtilization *= math.Exp(-elapsed.Seconds() / moveSettlingTime.Seconds())
 	c.capacity = min(max(c.capacity*math.Exp2(elapsed.Seconds()/capacityDoublingTime.Seconds()), c.utilization), 1)
-	c.cpuTime, c.liveCount, c.backgroundCount = node.CPUTime, 0, 0
+	c.cpuTime, c.busyTime, c.liveCount, c.backgroundCount = node.CPUTime, node.BusyTime, 0, 0
 }
 
 // getLiveUtilization returns a lower bound of the utilization by live media, whose parts cost more than others.

@@ -16,9 +16,8 @@ const (
 	stalledDiskLag = 700 * time.Millisecond
 	// overloadSmoothing is the time over which loadState.overloadShare is averaged.
 	overloadSmoothing = 600 * time.Millisecond
-	// A busy node also delays viewers if consecutive ticks are slowTickInterval apart. Its messages
-	// then wait for the Machine, which NodeState.Lag does not measure.
-	slowTickInterval = 150 * time.Millisecond
+	// A lag below severeLag raises that share more slowly in proportion, so that a garbage collection ends before it is an overload.
+	severeLag = 400 * time.Millisecond
 	// slackFactor is the number of times that a save or a vote waits for a node's event loop.
 	slackFactor = 8
 	// saturationMemory outlasts the seconds in which links send less to a node that has had a queue.
@@ -47,11 +46,13 @@ type NodeState struct {
 	RefusesChunks bool
 	// EntryLag and VideoLag are the age of the oldest unflushed entry and part of a lowest rendition.
 	EntryLag, VideoLag time.Duration
-	// Lag is how late the event loop runs.
+	// Lag is the age of the oldest live work, whether it waits for a thread, for a lock or in a queue.
 	Lag time.Duration
 	// CPUTime is the total that the process has used, and Cores what it may use. With 0 Cores, only Lag shows a shortage.
 	CPUTime time.Duration
 	Cores   float64
+	// BusyTime is the total for which the busiest stage that runs on one thread has been at work.
+	BusyTime time.Duration
 }
 
 // loadState decides what the node's CPU and disk can take beside live media.
@@ -103,20 +104,15 @@ func (m *Machine) updateLoad() {
 	interval := m.now - m.updatedAt
 	// One late tick alone does not make the node overloaded.
 	elapsed := min(interval, max(m.lastTickInterval, overloadSmoothing/2), overloadSmoothing)
-	hasSlowTicks := m.isBusy() && min(interval, m.lastTickInterval) > slowTickInterval
 	m.updatedAt, m.lastTickInterval = m.now, interval
 	m.cpu.update(&m.node, interval)
 	if m.observePause(interval); m.isBusy() {
 		// Peers send less to a node that is late, so it then looks idle for a while.
 		m.unsettledUntil = m.now + saturationMemory
 	}
-	sample := 0.0
-	if m.node.Lag > overloadLag || hasSlowTicks || m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
-		sample = 1
-	}
-	m.overloadShare += (sample - m.overloadShare) * elapsed.Seconds() / overloadSmoothing.Seconds()
+	m.updateOverloadShare(elapsed)
 	// The lag of a saturated node falls as its peers send less, and their backlog takes any CPU time that becomes free.
-	if m.isBusy() && (m.isOverloaded() || m.isSaturated() || m.cpu.getLiveUtilization() > (1+maxUtilization)/2) {
+	if m.isBusy() && (m.isOverloaded() || m.isSaturated()) {
 		if !m.isSaturated() {
 			m.saturatedAt = m.now
 		}
@@ -129,6 +125,16 @@ func (m *Machine) updateLoad() {
 	m.updateTransferRate(elapsed)
 	m.updateStreamingShare(elapsed)
 	m.updateRepairRate(elapsed)
+}
+
+func (m *Machine) updateOverloadShare(elapsed time.Duration) {
+	sample, weight := 0.0, elapsed.Seconds()/overloadSmoothing.Seconds()
+	if m.node.EntryLag > slowDiskLag || m.node.VideoLag > videoSaveBudget {
+		sample = 1
+	} else if m.node.Lag > overloadLag {
+		sample, weight = 1, weight*min(m.node.Lag.Seconds()/severeLag.Seconds(), 1)
+	}
+	m.overloadShare += (sample - m.overloadShare) * weight
 }
 
 // observePause takes the time since the last update.

@@ -133,9 +133,9 @@ func TestOriginsLeaveANodeThatStaysBusyAfterItHasDelayedViewers(t *testing.T) {
 		expectedCount                            int
 	}{
 		"after an overload":    {2 * overloadLag, simulatedTick, 0, 1},
-		"after slow ticks":     {busyLag, 250 * time.Millisecond, 0, 1},
+		"after slow ticks":     {250 * time.Millisecond, 250 * time.Millisecond, 0, 1},
 		"only busy":            {busyLag, simulatedTick, 0, 0},
-		"its peers are busy":   {busyLag, 250 * time.Millisecond, busyLag, 0},
+		"its peers are busy":   {250 * time.Millisecond, 250 * time.Millisecond, busyLag, 0},
 		"after a single pause": {busyLag, time.Second, 0, 0},
 	} {
 		counter := &handOverCounter{streams: map[StreamID]bool{}}

@@ -24,7 +24,7 @@ func (m *Machine) updateStreamingShare(elapsed time.Duration) {
 		m.unstreamedShare = 1
 	case m.cpu.getLiveUtilization() > maxStreamingUtilization, m.isSaturated(), m.node.DiskFull, m.node.RefusesChunks:
 		m.unstreamedShare = min(m.unstreamedShare+elapsed.Seconds()/streamingShedTime.Seconds(), 1)
-	case m.cpu.utilization < resumeStreamingUtilization:
+	case m.cpu.utilization < resumeStreamingUtilization*m.cpu.capacity:
 		m.unstreamedShare = max(m.unstreamedShare-elapsed.Seconds()/streamingRecoveryTime.Seconds(), 0)
 	}
 }

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
+// meterEpoch is the origin of the times in a queueMeter, in which 0 means none.
+var meterEpoch = time.Now().Add(-time.Second)
+
+func readMeterClock() int64 { return int64(time.Since(meterEpoch)) }
+
+// queueMeter measures a queue that one goroutine at a time takes in whole batches. Such a
+// stage can be saturated while the process has idle threads. Reading a queueMeter takes no lock.
+type queueMeter struct {
+	// queuedAt and batchQueuedAt are the arrival of the oldest item in the queue and in the running batch.
+	queuedAt, batchQueuedAt atomic.Int64
+	// batchStartedAt is the start of the running batch, and busyTime the duration of all earlier ones.
+	batchStartedAt, busyTime atomic.Int64
+}
+
+// markQueued records the arrival of an item at the empty queue. It requires the queue's mutex.
+func (m *queueMeter) markQueued() { m.queuedAt.Store(readMeterClock()) }
+
+// startBatch records that all items have left the queue. It requires the queue's mutex.
+func (m *queueMeter) startBatch() {
+	m.batchQueuedAt.Store(m.queuedAt.Load())
+	m.queuedAt.Store(0)
+	m.batchStartedAt.Store(readMeterClock())
+}
+
+func (m *queueMeter) finishBatch() {
+	if startedAt := m.batchStartedAt.Swap(0); startedAt != 0 {
+		m.busyTime.Add(readMeterClock() - startedAt)
+	}
+	m.batchQueuedAt.Store(0)
+}
+
+// measureDelay returns the age of the oldest item that is not finished, or 0.
+func (m *queueMeter) measureDelay() time.Duration {
+	queuedAt := m.queuedAt.Load()
+	if queuedAt = cmp.Or(m.batchQueuedAt.Load(), queuedAt); queuedAt == 0 {
+		return 0
+	}
+	return time.Duration(readMeterClock() - queuedAt)
+}
+
+// takeBusyTime returns the duration of the batches that have finished since its last call.
+func (m *queueMeter) takeBusyTime() time.Duration { return time.Duration(m.busyTime.Swap(0)) }
+
+// measureQueueDelay returns the age of the oldest live work that waits for s.mutex or for the observers.
+func (s *Service) measureQueueDelay() time.Duration {
+	return max(s.queue.meter.measureDelay(), s.eventQueue.meter.measureDelay())
+}
+
+// measureBusyTime returns a value for replication.NodeState.BusyTime. Only tick calls it.
+func (s *Service) measureBusyTime() time.Duration {
+	s.busyTime += max(s.queue.meter.takeBusyTime(), s.eventQueue.meter.takeBusyTime())
+	return s.busyTime
+}
