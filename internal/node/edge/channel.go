@@ -112,7 +112,7 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 	if audio != nil {
 		added.tracks[media.TrackAudio].part.Store(newPart(media.TrackAudio, entry.Index, audio))
 	}
-	c.put(entry.Index, accessVersion, func() { c.addSlot(added) })
+	c.put(deferredPut{index: entry.Index, accessVersion: accessVersion, startsSegment: entry.PartInSegment == 0, apply: func() { c.addSlot(added) }})
 }
 
 func (c *channel) addSlot(added *slot) {
@@ -174,7 +174,7 @@ func (c *channel) trimWindow(now time.Time) window {
 
 // PutVideo implements feed.Sink.
 func (c *channel) PutVideo(track media.Track, index uint64, pieces ...[]byte) {
-	c.put(index, 0, func() { c.addVideo(track, index, pieces) })
+	c.put(deferredPut{index: index, apply: func() { c.addVideo(track, index, pieces) }})
 }
 
 func (c *channel) addVideo(track media.Track, index uint64, pieces [][]byte) {
@@ -193,7 +193,7 @@ func (c *channel) addVideo(track media.Track, index uint64, pieces [][]byte) {
 
 // PutPlaylist implements feed.Sink.
 func (c *channel) PutPlaylist(track media.Track, index uint64, playlist hls.Playlist) {
-	c.put(index, 0, func() { c.addPlaylist(track, index, playlist) })
+	c.put(deferredPut{index: index, apply: func() { c.addPlaylist(track, index, playlist) }})
 }
 
 func (c *channel) addPlaylist(track media.Track, index uint64, playlist hls.Playlist) {

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	closeDelay = 1500 * time.Millisecond
 	// closeTimeLifetime is the time after its end from which a channel is closed without an element of Service.closeTimes.
 	closeTimeLifetime = 5 * time.Minute
-	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track.
+	// maxDeferredPuts is about 3 s of the entries, parts and playlists of every track. The newest segment may exceed it.
 	maxDeferredPuts = 200
 	// recordTimeout limits one attempt to get a newer record from the channel's replicas.
 	recordTimeout = time.Second
@@ -43,14 +44,16 @@ type access struct {
 
 type deferredPut struct {
 	index, accessVersion uint64
-	apply                func()
+	// startsSegment is true for the entry that has its segment's formats.
+	startsSegment bool
+	apply         func()
 }
 
-// put applies a call of the feed for index, once the record authorizes its generation and has reached accessVersion.
-func (c *channel) put(index, accessVersion uint64, apply func()) {
+// put applies a call of the feed, once the record authorizes its generation and has reached its accessVersion.
+func (c *channel) put(call deferredPut) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.putLocked(deferredPut{index, accessVersion, apply})
+	c.putLocked(call)
 }
 
 func (c *channel) putLocked(call deferredPut) {
@@ -64,7 +67,11 @@ func (c *channel) putLocked(call deferredPut) {
 	case call.index < c.endIndex:
 		call.apply()
 	default:
-		c.deferredPuts = append(c.deferredPuts[max(0, len(c.deferredPuts)+1-maxDeferredPuts):], call)
+		c.deferredPuts = append(c.deferredPuts, call)
+		// Only whole segments are dropped, because the first entry after a gap must start one.
+		if len(c.deferredPuts) > maxDeferredPuts {
+			c.deferredPuts = c.deferredPuts[1+slices.IndexFunc(c.deferredPuts[1:], func(later deferredPut) bool { return later.startsSegment }):]
+		}
 	}
 }
 

@@ -96,3 +96,38 @@ func TestCutOffNodeDeniesOnlyAnInvalidToken(t *testing.T) {
 	f.source.isUnreachable.Store(false)
 	require.Equal(t, http.StatusUnauthorized, f.get("session").status)
 }
+
+func TestEntriesHaveTheirOwnFormatsAfterALongWaitForTheRecord(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	for earlierCount := range 2 {
+		for deferredCount := 25; deferredCount < 45; deferredCount++ {
+			record := cluster.Channel{ID: testChannel, ReplicaSet: cluster.ReplicaSet{Generation: 1}}
+			opened := newChannel(f.service, &record)
+			opened.isFetchingRecord.Store(true)
+			for position := range 5*earlierCount + deferredCount {
+				entry := *f.timeline.Next()
+				if position >= 5*earlierCount {
+					entry.AccessVersion = 1
+				}
+				opened.PutEntry(&entry, f.makePart(media.TrackAudio, entry.Index))
+				for range 6 {
+					opened.PutVideo(topTrack, entry.Index, f.makePart(topTrack, entry.Index))
+				}
+			}
+			record.AccessVersion = 1
+			opened.setRecord(&record)
+			slots := opened.view.Load().window
+			require.Equal(t, f.timeline.Entries[len(f.timeline.Entries)-1].Index, slots[len(slots)-1].entry.Index)
+			for position, slot := range slots {
+				require.NotNil(t, slot.formats[media.TrackSlate], "%d deferred entries", deferredCount)
+				if position > 0 && slot.entry.Index != slots[position-1].entry.Index+1 {
+					require.Zero(t, slot.entry.PartInSegment, "%d deferred entries", deferredCount)
+				}
+			}
+			opened.retire()
+			for range (5 - deferredCount%5) % 5 {
+				f.timeline.Next()
+			}
+		}
+	}
+}

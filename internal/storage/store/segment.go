@@ -88,7 +88,7 @@ func listSegments(directory, name string) ([]*segment, error) {
 func (s *segment) loadTable() (table []byte, damagedBytes int, err error) {
 	if content, err := os.ReadFile(s.path + tableSuffix); err == nil {
 		if table, err = trimChecksum(content); err == nil {
-			if err := checkFileHeader(table, tableMagic); err != nil || !s.isTruncated(table) {
+			if err := checkFileHeader(table, tableMagic); errors.Is(err, errVersion) || err == nil && !s.isTruncated(table) {
 				return table, 0, err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"slices"
 	"testing"
 	"time"
 
@@ -305,4 +306,24 @@ func TestTableOfATruncatedSegmentIsRebuilt(t *testing.T) {
 	reopened := startStore(t, options)
 	require.Len(t, reopened.restored, 1)
 	reopened.requireReadable(intact)
+}
+
+func TestTableOfAnyShorterLengthIsRebuilt(t *testing.T) {
+	options, write := buildOptions(t.TempDir()), buildWrite(media.TrackVideo0, 0)
+	first := startStore(t, options)
+	first.commit(write)
+	first.stop()
+	segments, err := listSegments(options.Directory, "media")
+	require.NoError(t, err)
+	expected, _, err := segments[0].loadTable()
+	require.NoError(t, err)
+	content := appendChecksum(slices.Clone(expected))
+	for length := range content {
+		for _, damaged := range [][]byte{content[:length], make([]byte, length)} {
+			require.NoError(t, os.WriteFile(segments[0].path+tableSuffix, damaged, 0o600))
+			table, _, err := segments[0].loadTable()
+			require.NoError(t, err, "a table of %d bytes", length)
+			require.Equal(t, expected, table)
+		}
+	}
 }
