@@ -59,8 +59,8 @@ type connection struct {
 	tls        *tlssession.Session
 	descriptor int
 	key        int32
-	// handlerValue is Request.ConnectionValue.
-	handlerValue atomic.Int64
+	// handlerValue is Request.ConnectionValue, and budgetValue is Request.BudgetValue.
+	handlerValue, budgetValue atomic.Int64
 
 	isQueued, isClosed bool
 	// mustAbort takes effect once the protocol has stopped consuming input.
@@ -208,6 +208,7 @@ func (c *connection) deliver(data []byte) {
 	if c.isClosed {
 		return
 	}
+	defer c.abortOnPanic()
 	c.hasRequested = true
 	isBuffered := len(c.input) > 0
 	if isBuffered {
@@ -249,6 +250,7 @@ func (c *connection) flush() {
 		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
 		return
 	}
+	defer c.abortOnPanic()
 	batch := &c.loop.batch
 	batch.reset(c.batchBytes)
 	hasMore := c.protocol.produce(batch)

@@ -38,6 +38,8 @@ type Request struct {
 	// ConnectionValue is for the handler, and all requests of a connection share
 	// it. It stays valid after Exchange.Start, and is nil if the request is the connection's last.
 	ConnectionValue *atomic.Int64
+	// BudgetValue is like ConnectionValue, for the handler's account of the connection's cost. A server never leaves it nil.
+	BudgetValue *atomic.Int64
 
 	// Socket is nil if the system cannot measure the connection. It stays valid until Exchange.Finish.
 	Socket Socket
@@ -110,6 +112,7 @@ type Output struct {
 	isUrgent    bool
 	isDone      bool
 	hasFastPath bool
+	isPrivate   bool
 	signal      *Signal
 	topic       Topic
 }
@@ -130,6 +133,10 @@ func (o *Output) SetUrgent() { o.isUrgent = true }
 // SetFastPath states that the path keeps up with the response, and that the client does not measure
 // it by the body of this Poll. That body may then have larger TLS records, which cost less.
 func (o *Output) SetFastPath() { o.hasFastPath = true }
+
+// SetPrivate states that no other response shares the body of this Poll. An HTTP/2
+// connection starts no response while it holds 128 KiB of such bodies.
+func (o *Output) SetPrivate() { o.isPrivate = true }
 
 // Write appends chunk to the body. chunk is not copied and must never change.
 func (o *Output) Write(chunk []byte) {

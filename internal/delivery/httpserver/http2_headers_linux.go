@@ -74,7 +74,7 @@ func (p *http2Protocol) handleFragment(received frame) http2.ErrCode {
 	case p.header.isMalformed || p.header.pseudoFields&requiredPseudoFields != requiredPseudoFields || !request.complete(),
 		p.header.endsStream && p.header.contentLength > 0:
 		p.resetStream(id, http2.ErrCodeProtocol)
-	case len(p.streams) >= maxConcurrentStreams:
+	case len(p.streams) >= maxConcurrentStreams, p.countTargetBytes()+len(request.target) > maxActiveTargetBytes:
 		p.resetStream(id, http2.ErrCodeRefusedStream)
 	default:
 		p.startStream(id, &request.Request)

@@ -138,7 +138,7 @@ func (p *http2Protocol) startStream(id uint32, request *Request) {
 		started = &stream{connection: p.connection}
 	}
 	started.id, started.sendWindow, started.isReceiving = id, p.streamWindow, !p.header.endsStream
-	p.streams = append(p.streams, started)
+	started.targetSize, p.streams = uint32(len(request.Path)+len(request.Query)), append(p.streams, started)
 	started.start(request)
 	if request.resetsConnection && p.connection.tls != nil && id > 1 && len(p.streams) == 1 {
 		p.connection.mustAbort, p.connection.isClosing = true, true
@@ -178,17 +178,20 @@ func (p *http2Protocol) produce(batch *batch) (hasMore bool) {
 	if len(p.control) > 0 {
 		batch.scratch, p.control = append(batch.scratch, p.control...), nil
 	}
+	privateBytes := p.countPrivateBytes()
 	for _, stream := range p.streams {
-		if stream.canPoll() {
+		if stream.canPoll() && (stream.hasResponded || privateBytes+len(batch.scratch) < maxPrivateBytes) {
 			p.pollStream(stream, batch)
+			privateBytes += stream.countPrivateBytes()
 		}
 	}
-	hasFinished := false
+	hasFinished, awaitsStart := false, false
 	for _, isUrgent := range [...]bool{true, false} {
 		for _, stream := range p.streams {
 			if stream.isUrgent == isUrgent {
 				p.appendData(stream, batch)
-				hasMore = hasMore || stream.canPoll() || min(stream.pendingSize, stream.sendWindow, p.sendWindow) > 0
+				awaitsStart = awaitsStart || stream.canPoll()
+				hasMore = hasMore || stream.canPoll() && stream.hasResponded || min(stream.pendingSize, stream.sendWindow, p.sendWindow) > 0
 				hasFinished = hasFinished || !stream.isActive
 			}
 		}
@@ -196,7 +199,7 @@ func (p *http2Protocol) produce(batch *batch) (hasMore bool) {
 	if hasFinished {
 		p.removeFinishedStreams()
 	}
-	return hasMore
+	return hasMore || awaitsStart && p.countPrivateBytes() < maxPrivateBytes
 }
 
 func (p *http2Protocol) pollStream(stream *stream, batch *batch) {

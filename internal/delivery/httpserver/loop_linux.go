@@ -261,6 +261,7 @@ func (l *loop) sweep() {
 			open.checkTimeouts()
 		}
 	}
+	l.abortStaleReaders()
 	for signal, list := range l.waitLists {
 		if !list.dropUnusedTopics() {
 			signal.unsubscribe(list)

@@ -16,7 +16,7 @@ type requestBuilder struct {
 func (b *requestBuilder) reset(connection *connection) {
 	b.Request = Request{
 		Method: b.Method[:0], Host: b.Host[:0], CMCD: b.CMCD[:0], BearerToken: b.BearerToken[:0], Cookie: b.Cookie[:0],
-		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, Socket: connection,
+		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, BudgetValue: &connection.budgetValue, Socket: connection,
 	}
 	b.target = b.target[:0]
 }
@@ -36,7 +36,7 @@ func (b *requestBuilder) complete() bool {
 		b.Host, target = append(b.Host[:0], rest[:pathStart]...), rest[pathStart:]
 	}
 	b.Path, b.Query, _ = bytes.Cut(target, []byte("?"))
-	return target[0] == '/' || string(target) == "*"
+	return len(b.Host) <= maxHostBytes && (target[0] == '/' || string(target) == "*")
 }
 
 // isVisible reports whether text is not empty and has no space or control character.

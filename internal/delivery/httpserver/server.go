@@ -12,6 +12,8 @@ import (
 const (
 	// maxHeaderBytes limits a request's target and header fields together.
 	maxHeaderBytes = 16 << 10
+	// maxHostBytes is the longest domain name, with a port.
+	maxHostBytes = 255 + len(":65535")
 	// maxConcurrentStreams limits the requests in progress on an HTTP/2 connection.
 	maxConcurrentStreams = 100
 	// unsentLowWatermark is TCP_NOTSENT_LOWAT. Bytes in the kernel can be neither

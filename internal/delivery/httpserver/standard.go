@@ -51,18 +51,22 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 type connectionKey struct{}
 
 type standardConnection struct {
-	handlerValue atomic.Int64
-	socket       Socket
+	handlerValue, budgetValue atomic.Int64
+	socket                    Socket
 }
 
 type standardHandler struct{ options Options }
 
 func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if len(request.Host) > maxHostBytes {
+		writer.WriteHeader(http.StatusBadRequest)
+		return
+	}
 	exchange := h.options.NewExchange()
 	connection := request.Context().Value(connectionKey{}).(*standardConnection)
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
-		Host: []byte(request.Host), IsTLS: request.TLS != nil, Socket: connection.socket,
+		Host: []byte(request.Host), IsTLS: request.TLS != nil, Socket: connection.socket, BudgetValue: &connection.budgetValue,
 	}
 	if !request.Close {
 		converted.ConnectionValue = &connection.handlerValue

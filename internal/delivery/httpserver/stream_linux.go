@@ -18,18 +18,20 @@ type stream struct {
 	pendingSize  int
 	// inlineBody is the memory of a body with few chunks.
 	inlineBody [2][]byte
+	// pollTime is when the Exchange produced body.
+	pollTime time.Time
 
 	waitList     *waitList
 	waitPosition int
 	topic        Topic
 
-	isActive, isHead, isUrgent, hasFastPath bool
+	isActive, isHead, isUrgent, hasFastPath, isPrivate, hasResponded bool
 	// needsPoll is set by a broadcast. isDone is set once the body is complete.
 	needsPoll, isDone bool
 
 	// The fields below are used by HTTP/2 only.
-	id         uint32
-	sendWindow int
+	id, targetSize uint32
+	sendWindow     int
 	// isReceiving is true until the client ends its half of the stream.
 	isReceiving bool
 	// awaitsBody postpones the first poll. contentLength is noContentLength unless it was declared.
@@ -43,7 +45,7 @@ func (s *stream) start(request *Request) {
 	if s.exchange == nil {
 		s.exchange = s.connection.loop.server.options.NewExchange()
 	}
-	s.isActive, s.needsPoll, s.isDone, s.isUrgent = true, true, false, false
+	s.isActive, s.needsPoll, s.isDone, s.isUrgent, s.hasResponded = true, true, false, false, false
 	s.isHead = string(request.Method) == "HEAD"
 	s.exchange.Start(request)
 }
@@ -58,9 +60,9 @@ func (s *stream) poll() *Output {
 	output.reset()
 	s.exchange.Poll(output)
 	if output.status != 0 {
-		output.fields, s.isUrgent = append(output.fields, loop.dateField), output.isUrgent
+		output.fields, s.isUrgent, s.hasResponded = append(output.fields, loop.dateField), output.isUrgent, true
 	}
-	s.hasFastPath = output.hasFastPath
+	s.hasFastPath, s.isPrivate, s.pollTime = output.hasFastPath, output.isPrivate, loop.now
 	s.isDone = output.isDone || s.isHead && output.status != 0
 	if !s.isHead {
 		if s.body == nil {

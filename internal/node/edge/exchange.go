@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/auth"
@@ -28,6 +29,8 @@ type exchange struct {
 	// channel and grant outlive a request, because the next one usually has the same.
 	channel *channel
 	grant   grant
+	// budget is the connection's Request.BudgetValue.
+	budget *atomic.Int64
 	requestState
 }
 
@@ -77,6 +80,8 @@ type requestState struct {
 	// respond, if set, replaces the resource's response.
 	respond func(*httpserver.Output)
 	failure *failure
+	// isComputed charges each Poll to the budget.
+	isComputed bool
 	// deferred is a request for a channel that the directory does not have yet, or one with a startDeadline.
 	deferred *httpserver.Request
 	// startDeadline, unless zero, ends the wait for Service.hasStarted. It is on the local clock, since cluster time may still step.
@@ -85,15 +90,24 @@ type requestState struct {
 
 // Start implements httpserver.Exchange.
 func (e *exchange) Start(request *httpserver.Request) {
-	// A stock player continues with the URIs that this node listed before its restart.
-	if livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix)); isLive && !e.service.hasStarted() && parseRoute(livePath).resource.isListed() {
-		e.deferred, e.startDeadline = request.Clone(), time.Now().Add(requestTimeout)
-		return
+	var requested route
+	if livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix)); isLive {
+		requested = parseRoute(livePath)
 	}
-	e.startRequest(request)
+	e.budget, e.isComputed = request.BudgetValue, requested.resource.isComputed() && !isProbe(request.Path)
+	switch {
+	case requested.resource.isListed() && !e.service.hasStarted():
+		// A stock player continues with the URIs that this node listed before its restart.
+		e.deferred, e.startDeadline = request.Clone(), time.Now().Add(requestTimeout)
+	case !e.isComputed:
+		e.startRequest(request, requested)
+	case !e.service.computeBudget.spend(e.budget, func() { e.startRequest(request, requested) }):
+		e.failure, e.isComputed = failureOverBudget, false
+	}
 }
 
-func (e *exchange) startRequest(request *httpserver.Request) {
+// startRequest takes the route of a path under livePrefix.
+func (e *exchange) startRequest(request *httpserver.Request, requested route) {
 	isClockConfirmed := e.service.env.Transport.CheckClock() == nil
 	e.startTime, e.acceptsGzip = e.service.now(), request.AcceptsGzip
 	livePath, isLive := bytes.CutPrefix(request.Path, []byte(livePrefix))
@@ -107,7 +121,7 @@ func (e *exchange) startRequest(request *httpserver.Request) {
 	case isLive && bytes.HasSuffix(livePath, thumbnailSuffix):
 		e.respond = e.service.replays.newThumbnailResponder(request, livePath)
 	case isLive:
-		if e.failure = e.startLive(request, parseRoute(livePath)); e.failure == failureUnknownChannel {
+		if e.failure = e.startLive(request, requested); e.failure == failureUnknownChannel {
 			e.deferred = request.Clone()
 		}
 	default:
@@ -230,13 +244,22 @@ func (e *exchange) explainUnauthorized(now time.Time) *failure {
 
 // Poll implements httpserver.Exchange.
 func (e *exchange) Poll(output *httpserver.Output) {
+	if e.isComputed && e.service.computeBudget.spend(e.budget, func() { e.pollRequest(output) }) {
+		return
+	} else if e.isComputed {
+		e.respond, e.failure = nil, failureOverBudget
+	}
+	e.pollRequest(output)
+}
+
+func (e *exchange) pollRequest(output *httpserver.Output) {
 	if !e.startDeadline.IsZero() {
 		if !e.service.hasStarted() && time.Now().Before(e.startDeadline) {
 			output.Wait(&e.service.directorySignal, 0)
 			return
 		}
 		e.startDeadline = time.Time{}
-		e.startRequest(e.deferred)
+		e.startRequest(e.deferred, parseRoute(e.deferred.Path[len(livePrefix):]))
 	}
 	if e.respond != nil {
 		e.respond(output)
@@ -255,6 +278,7 @@ func (e *exchange) Poll(output *httpserver.Output) {
 	if e.failure != nil {
 		e.service.metrics.countFailure(e.failure.status)
 		e.sendHeader(output, e.failure.status, e.failure.fields...)
+		output.SetPrivate()
 		output.Write(e.failure.body)
 		output.Close()
 	}
@@ -349,6 +373,9 @@ func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType 
 	}
 	if contentType != typeVideo {
 		output.SetUrgent()
+	}
+	if e.isComputed {
+		output.SetPrivate()
 	}
 	output.Write(body)
 	output.Close()

@@ -35,6 +35,15 @@ type playlistEdits struct {
 	addsStart         bool
 }
 
+// hasBody reports whether loadBody has nothing to render for edits.
+func (v *playlistVersion) hasBody(edits playlistEdits) bool {
+	if edits == (playlistEdits{}) {
+		return true
+	}
+	_, found := v.edited.Load(edits)
+	return found
+}
+
 // loadBody returns the playlist, which lists the slots of listed, with edits. It is compressed if isGzip.
 func (v *playlistVersion) loadBody(isGzip bool, edits playlistEdits, listed window) ([]byte, error) {
 	switch isEdited := edits != (playlistEdits{}); {

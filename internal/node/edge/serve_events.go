@@ -3,6 +3,8 @@ package edge
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -13,13 +15,16 @@ import (
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
 	"github.com/sobel-market/livedge/internal/protocol/push"
+	"github.com/sobel-market/livedge/internal/system/bytecache"
 )
 
 const (
-	// A page ends with the entry that brings its JSON to eventPageBytes, so that it delays audio
-	// only briefly on a slow link. eventOverheadBytes is the names and numbers of one event.
+	// A page ends with the event that brings its JSON to eventPageBytes, so that it delays audio only briefly on a
+	// slow link. A page by time ends with that event's entry. eventOverheadBytes is the names and numbers of one event.
 	eventPageBytes     = 16 << 10
 	eventOverheadBytes = 130
+
+	eventPageCacheBytes = 8 << 20
 )
 
 var (
@@ -87,13 +92,45 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 			}
 		}
 	}
-	if e.acceptsGzip {
-		e.sendBody(output, hls.Compress(encodeJSON(page)), typeJSON, fieldNoStore)
+	if e.eventRange.fromSequence > 0 {
+		limitEventPage(&page)
+	}
+	if e.sendBody(output, e.encodeEventPage(page), typeJSON, fieldNoStore); e.acceptsGzip {
 		output.AddFields(fieldGzip)
-	} else {
-		e.sendJSON(output, page)
 	}
 	return nil
+}
+
+// limitEventPage leaves the events beyond eventPageBytes to the next page.
+func limitEventPage(page *push.EventPage) {
+	size := 0
+	for position, event := range page.Events {
+		if size >= eventPageBytes {
+			page.Events, page.NextSequence = page.Events[:position], event.Sequence
+			return
+		}
+		size += measureEvent(event.ID, event.Type, event.Data)
+	}
+}
+
+func measureEvent(id, eventType string, data []byte) int {
+	return eventOverheadBytes + len(id) + len(eventType) + base64.StdEncoding.EncodedLen(len(data))
+}
+
+// encodeEventPage encodes each page once. Saved entries never change, so the positions of its events identify it.
+func (e *exchange) encodeEventPage(page push.EventPage) []byte {
+	key := fmt.Appendln(nil, e.channel.id, e.acceptsGzip, page.NextSequence, page.NextMicroseconds)
+	for _, event := range page.Events {
+		key = binary.AppendUvarint(binary.AppendUvarint(key, event.Index), event.Sequence)
+	}
+	body, _ := e.service.eventPages.Get(string(key), func() (bytecache.Entry[[]byte], error) { // The function returns no error.
+		body := encodeJSON(page)
+		if e.acceptsGzip {
+			body = hls.Compress(body)
+		}
+		return bytecache.Entry[[]byte]{Value: body, Size: len(body), Lifetime: push.MaxEventAge}, nil
+	})
+	return body
 }
 
 // loadEventBlock returns the block at start, and whether that has every event of e.eventRange that belongs there. If not, it starts a read.
@@ -194,7 +231,7 @@ func countPageEntries(entries []media.IndexEntry) int {
 	size := 0
 	for position, entry := range entries {
 		for _, event := range entry.Events {
-			size += eventOverheadBytes + len(event.ID) + len(event.Type) + base64.StdEncoding.EncodedLen(len(event.Data))
+			size += measureEvent(event.ID, event.Type, event.Data)
 		}
 		if size >= eventPageBytes {
 			return position + 1

@@ -229,3 +229,18 @@ func TestRequestForEventsOfTheFarFutureReadsNoBlockThere(t *testing.T) {
 	assert.Zero(t, readCount.Load())
 	assert.Equal(t, sequences, f.listSequences(1, "&to_us="+strconv.Itoa(1<<52)))
 }
+
+func TestEventsOfOneEntrySpanPages(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.showStatus.Store(&ingest.ShowStatus{State: ingest.StateEnded})
+	sequences, _ := f.saveNumberedEvents(30, func(position int, entry *media.IndexEntry, _ *uint64) {
+		if position%10 == 4 {
+			entry.Events = slices.Repeat([]media.Event{{Data: make([]byte, 2048)}}, 38)
+		}
+	})
+	f.advanceClock(f.service.limits.unlist)
+	for _, first := range []int{0, 5, 20, 41} {
+		assert.Equal(t, sequences[first:], f.listSequences(sequences[first], ""))
+		assert.Equal(t, sequences[first:70], f.listSequences(sequences[first], "&to_sequence=71"))
+	}
+}

@@ -50,7 +50,17 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 		return e.waitOrFail(output, now, failureBehind)
 	}
 	edits := playlistEdits{omittedEventCount: current.countEvents(version.FirstIndex, min(e.eventsFrom, last.entry.Index+1)), addsStart: e.needsStart}
-	body, err := version.loadBody(e.acceptsGzip, edits, current.slice(version.FirstIndex, last.entry.Index))
+	var body []byte
+	var err error
+	loadBody := func() {
+		body, err = version.loadBody(e.acceptsGzip, edits, current.slice(version.FirstIndex, last.entry.Index))
+	}
+	if version.hasBody(edits) {
+		loadBody()
+	} else if !e.service.computeBudget.spend(e.budget, loadBody) {
+		edits.omittedEventCount = 0 // A player skips the events that it has.
+		loadBody()
+	}
 	if err != nil {
 		return newFailure(http.StatusBadGateway, err.Error())
 	}

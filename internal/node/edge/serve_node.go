@@ -16,18 +16,27 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
-const timePath = "/time"
+const (
+	timePath   = "/time"
+	resetPath  = "/reset"
+	healthPath = "/healthz"
+)
+
+// isProbe reports whether path has a response of a few bytes, which players and load balancers need under any load.
+func isProbe(path []byte) bool {
+	return string(path) == timePath || string(path) == resetPath || string(path) == healthPath
+}
 
 // newResponder returns the responder of a request outside /live/.
 func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Output) {
 	switch string(request.Path) {
 	case timePath:
 		return s.respondWithTime
-	case "/reset":
+	case resetPath:
 		// A page cannot close a connection on which cancelled video delays its audio.
 		request.ResetIdleConnection()
 		return func(output *httpserver.Output) { respond(output, http.StatusOK, typeText, nil) }
-	case "/healthz":
+	case healthPath:
 		return s.respondWithHealth
 	case "/edges":
 		list, err := s.listEdges(request)
@@ -48,6 +57,7 @@ func (s *Service) newResponder(request *httpserver.Request) func(*httpserver.Out
 func respond(output *httpserver.Output, status int, contentType *httpserver.Field, body []byte) {
 	output.Respond(status, contentType, fieldNoStore, fieldAllowOrigin)
 	output.SetUrgent()
+	output.SetPrivate()
 	output.Write(body)
 	output.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -108,8 +109,14 @@ func (r *replayServer) startRequest(request replayRequest, prepare func(replayRe
 	topic := httpserver.Topic(r.requestCount.Load() % httpserver.TopicCount)
 	go func() {
 		defer r.requestCount.Add(-1)
+		defer r.signal.Broadcast(1 << topic)
+		defer func() {
+			if cause := recover(); cause != nil {
+				r.service.env.Logger.Error("HTTP handler panicked", "channel", request.channel, "panic", cause, "stack", string(debug.Stack()))
+				responder.Store(new(r.newFailureResponder(newFailure(http.StatusInternalServerError, "internal error"))))
+			}
+		}()
 		responder.Store(new(prepare(request)))
-		r.signal.Broadcast(1 << topic)
 	}()
 	return func(output *httpserver.Output) {
 		if respond := responder.Load(); respond != nil {
@@ -139,13 +146,13 @@ func (r *replayServer) prepareResponse(request replayRequest) func(*httpserver.O
 	if cause != nil {
 		return r.newFailureResponder(cause)
 	}
-	body, cacheControl := file.Content, fieldNoStore
+	cacheControl, uriPrefix := fieldNoStore, ""
 	if !record.Private {
 		cacheControl = httpserver.NewField("Cache-Control", "max-age="+strconv.Itoa(int(min(file.Lifetime, maxReplayCacheAge).Seconds())))
 	} else if !request.hasTokenInPath && (request.kind == replay.KindMultivariant || request.kind == replay.KindPlaylist) {
-		body = replay.PrefixURIs(body, tokenDirectory+request.token+"/")
+		uriPrefix = tokenDirectory + request.token + "/"
 	}
-	if !r.waitForEgress(len(body)) {
+	if !r.waitForEgress(len(file.Content)) {
 		return r.newFailureResponder(failureReplayYields)
 	}
 	fields := []*httpserver.Field{httpserver.NewField("Content-Type", replay.GetContentType(request.name)), cacheControl}
@@ -155,7 +162,14 @@ func (r *replayServer) prepareResponse(request replayRequest) func(*httpserver.O
 	if request.isGzip {
 		fields = append(fields, fieldGzip)
 	}
-	return func(output *httpserver.Output) { r.respond(output, http.StatusOK, body, fields...) }
+	return func(output *httpserver.Output) {
+		body := file.Content
+		if uriPrefix != "" {
+			body = replay.PrefixURIs(body, uriPrefix)
+			output.SetPrivate()
+		}
+		r.respond(output, http.StatusOK, body, fields...)
+	}
 }
 
 // confirmRecord gives the directory every withdrawal of access from before the last accessLease.

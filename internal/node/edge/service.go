@@ -29,6 +29,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
+	"github.com/sobel-market/livedge/internal/system/bytecache"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/player"
 )
@@ -69,19 +70,22 @@ func (f feedSource) subscribe(channel string, sink feed.Sink) subscription {
 
 // Service is the viewer-facing side of an edge node.
 type Service struct {
-	env          *service.Environment
-	source       source
-	plans        *planclient.Client
-	now          func() time.Time
-	limits       ageLimits
-	playbackKeys *auth.Secrets
-	listeners    []httpserver.Listener
-	metrics      *metrics
-	admission    *admitter
-	assets       assets
-	replays      *replayServer
-	audience     audienceReporter
-	cookies      *cookieTable
+	env           *service.Environment
+	source        source
+	plans         *planclient.Client
+	now           func() time.Time
+	limits        ageLimits
+	playbackKeys  *auth.Secrets
+	listeners     []httpserver.Listener
+	metrics       *metrics
+	admission     *admitter
+	assets        assets
+	replays       *replayServer
+	audience      audienceReporter
+	cookies       *cookieTable
+	computeBudget computeBudget
+	// eventPages has encoded pages of missed events, which viewers request together after an outage.
+	eventPages *bytecache.Cache[[]byte]
 	// takePeriodicViewerSample runs every viewerSampleInterval.
 	takePeriodicViewerSample func(now time.Time)
 	// getShowStatus asks the origin or the replicas of a channel.
@@ -183,6 +187,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 	s.viewerSample.Store(&nodeViewerSample{})
 	s.lastEntryTime.Store(s.now().UnixNano())
 	s.admission, s.replays, s.audience.AudienceRelay = newAdmitter(s), newReplayServer(s), shows.NewAudienceRelay(env)
+	s.computeBudget.readClock, s.eventPages = s.admission.readClock, bytecache.New[[]byte](eventPageCacheBytes)
 	plans.AddSource(s.fillReport)
 	env.Ready("edge", s.checkReadiness)
 	return s, nil

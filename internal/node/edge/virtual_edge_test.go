@@ -48,6 +48,8 @@ func startVirtualEdge(ctx context.Context, t *testing.T, f *fixture, group *scen
 		cookies: model.cookies, healthyCMSD: model.healthyCMSD, degradedCMSD: model.degradedCMSD, coalescingTimeout: coalescingTimeout, channels: map[string]*channel{},
 		getShowStatus: model.getShowStatus, showCheckSemaphore: make(chan struct{}, 1),
 	}
+	startTime := time.Now()
+	s.computeBudget.readClock, s.eventPages = func() time.Duration { return time.Since(startTime) }, model.eventPages
 	s.health.Store(&health{})
 	s.viewerSample.Store(&nodeViewerSample{})
 	v := &virtualEdge{service: s, accepted: make(chan net.Conn), ctx: ctx, url: "http://edge"}
