@@ -12,6 +12,6 @@
 
 The same tester still saw one 409 in about one of six such restarts, also before this fix. That origin dated the show from its first resent frame, and refused a bid from just before it. The earlier entries now decide that too, and the same test covers it.
 
-**Left.** An origin that takes over knows only when the first entry was cut. An origin also takes a bid for the next show while the end of the previous one is unsaved. Neither was reproduced.
+**Left.** An origin that takes over knows only when the first entry was cut. An origin also takes a bid for the next show while the end of the previous one is unsaved. The first was later reproduced, and [WRONG-27](wrong-27-refused-bid-is-saved.md) fixes both.
 
 **Test.** `TestRefusedEventIsNotSavedInAShowThatWasCapturedEarlier`.

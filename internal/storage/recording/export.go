@@ -105,7 +105,7 @@ func (e *Export) addSection(ctx context.Context, summary *indexSummary, span leg
 			configs = append(configs, track.config)
 		}
 	}
-	if !summary.hasMedia {
+	if !summary.hasMedia && !summary.isInsideOutage() {
 		return nil
 	}
 	e.sections, e.configs = append(e.sections, section{summary: summary}), append(e.configs, configs...)

@@ -126,9 +126,8 @@ func (r *frameRange) findStart() time.Time {
 	return start
 }
 
-// listRanges returns the frames of track that record names, except those outside the scanned capture times.
-func (s *indexSummary) listRanges(record *media.IndexRecord, track media.Track) (ranges []*frameRange, _ error) {
-	runs, err := ListRuns(record)
+// selectRanges returns the runs of track, except those outside the scanned capture times.
+func (s *indexSummary) selectRanges(runs []Run, track media.Track) (ranges []*frameRange) {
 	for _, run := range runs {
 		if run.Track != track || run.Count == 0 {
 			continue
@@ -140,10 +139,10 @@ func (s *indexSummary) listRanges(record *media.IndexRecord, track media.Track) 
 		if _, isKnown := s.eras[run.Session]; !isKnown {
 			s.eras[run.Session] = s.era
 		}
-		added.key = frameKey{s.eras[run.Session], run.Session, s.findPhase(track, record.Entry.Index, run.IsBacklog), run.First}
+		added.key = frameKey{s.eras[run.Session], run.Session, s.findPhase(track, run.Record.Entry.Index, run.IsBacklog), run.First}
 		ranges = append(ranges, added)
 	}
-	return ranges, err
+	return ranges
 }
 
 // findPhase returns how often track has changed between the host's frames and derived ones, which have the numbers of another

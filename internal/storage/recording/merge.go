@@ -34,6 +34,8 @@ type trackSummary struct {
 	// leadingRanges has the video that starts at or before Range.From, and startKey its last keyframe.
 	leadingRanges []*frameRange
 	startKey      *frameKey
+	// lastRun has the last frames that start before Range.To, and followingRun the first ones after them.
+	lastRun, followingRun *Run
 }
 
 func (t *trackSummary) addRecord(record *media.IndexRecord) error {
@@ -44,8 +46,9 @@ func (t *trackSummary) addRecord(record *media.IndexRecord) error {
 	if trackEntry, _ := entry.FindTrack(t.config.Track); t.declaredVersion == 0 && summary.overlapsRange(entry.CaptureTime, getEndTime(entry)) {
 		t.declaredVersion = trackEntry.InitVersion
 	}
-	ranges, err := summary.listRanges(record, t.config.Track)
-	for _, named := range ranges {
+	runs, err := ListRuns(record)
+	t.addBoundaryRuns(runs)
+	for _, named := range summary.selectRanges(runs, t.config.Track) {
 		minKey := &t.minKeys[len(t.minKeys)-1]
 		*minKey, summary.lastIndex = slices.MinFunc([]frameKey{*minKey, named.key}, compareKeys), entry.Index
 		if !named.getCaptureTime(named.LastDecodeTime).Before(summary.selection.From) {
@@ -129,6 +132,9 @@ func (t *trackSummary) findFirstConfig(ctx context.Context) (media.TrackConfig, 
 			}
 		}
 	}
+	if t.declaredVersion == 0 && t.followingRun != nil && t.index.isInsideOutage() {
+		return t.index.configsByVersion[t.followingRun.InitVersion], nil
+	}
 	return t.index.configsByVersion[t.declaredVersion], nil
 }
 
@@ -147,15 +153,15 @@ func (t *trackSummary) sortRanges(ctx context.Context) iter.Seq2[*frameRange, er
 		}
 		entryCount := 0
 		for record, err := range t.index.scanAgain(ctx) {
-			var ranges []*frameRange
+			var runs []Run
 			if err == nil {
-				ranges, err = t.index.listRanges(record, t.config.Track)
+				runs, err = ListRuns(record)
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, named := range ranges {
+			for _, named := range t.index.selectRanges(runs, t.config.Track) {
 				if t.startKey == nil || compareKeys(frameKey{named.key.era, named.Session, named.key.phase, named.First + uint64(named.Count)}, *t.startKey) >= 0 {
 					waiting = slices.Insert(waiting, sort.Search(len(waiting), func(position int) bool { return compareKeys(waiting[position].key, named.key) > 0 }), named)
 				}

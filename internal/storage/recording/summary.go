@@ -23,8 +23,10 @@ type indexSummary struct {
 	formats   legacy.Splitter
 	store     Store
 	selection Range
-	// scanFrom and scanTo are the arguments of every scan.
-	scanFrom, scanTo time.Time
+	// scanFrom is the capture time from which frames are read. entriesFrom and scanTo are the arguments of every scan.
+	scanFrom, entriesFrom, scanTo time.Time
+	// hasEarlierEntry is true if an entry of the scan was captured before Range.From.
+	hasEarlierEntry bool
 	// indexSpans has the scanned indexes. lastIndex is the last that has frames or events of the range.
 	indexSpans []replication.IndexSpan
 	lastIndex  uint64
@@ -55,6 +57,7 @@ func summarizeIndex(ctx context.Context, store Store, selection Range) (*indexSu
 	summary := &indexSummary{store: store, selection: selection, startTime: selection.From, configsByVersion: map[uint32]media.TrackConfig{}, eras: map[uint64]int{}}
 	if !selection.From.IsZero() {
 		summary.scanFrom = selection.From.Add(-source.KeyframeSearchWindow)
+		summary.entriesFrom = summary.scanFrom.Add(-usualWriteDelay)
 	}
 	if !selection.To.IsZero() {
 		summary.scanTo = selection.To.Add(media.BacklogReach)
@@ -63,7 +66,7 @@ func summarizeIndex(ctx context.Context, store Store, selection Range) (*indexSu
 		summary.tracks = append(summary.tracks, &trackSummary{index: summary, config: media.TrackConfig{Track: track}})
 	}
 	var previous *media.IndexRecord
-	for record, err := range store.ScanIndex(ctx, selection.Channel, summary.scanFrom, summary.scanTo) {
+	for record, err := range summary.scanFirst(ctx) {
 		if err == nil {
 			err = summary.addRecord(previous, record)
 		}
@@ -86,6 +89,7 @@ func (s *indexSummary) addRecord(previous, record *media.IndexRecord) error {
 		s.era++
 	}
 	s.formats.AddRecord(record)
+	s.hasEarlierEntry = s.hasEarlierEntry || entry.CaptureTime.Before(s.selection.From)
 	if previous == nil || entry.Index != previous.Entry.Index+1 {
 		s.indexSpans = append(s.indexSpans, replication.IndexSpan{First: entry.Index})
 	}
@@ -163,7 +167,7 @@ func (s *indexSummary) scanAgain(ctx context.Context) iter.Seq2[*media.IndexReco
 	return func(yield func(*media.IndexRecord, error) bool) {
 		spans := s.indexSpans
 		expectedIndex, maySkip := spans[0].First, !s.followsOutput
-		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.scanFrom, s.scanTo) {
+		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.entriesFrom, s.scanTo) {
 			if err == nil && maySkip && record.Entry.Index <= s.lastIndex {
 				spans = spans[slices.IndexFunc(spans, func(span replication.IndexSpan) bool { return span.Next > record.Entry.Index }):]
 				expectedIndex = max(spans[0].First, record.Entry.Index)

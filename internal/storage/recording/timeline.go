@@ -89,8 +89,9 @@ func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary
 	w.eras = summary.eras
 	var startTimes []time.Time
 	for _, track := range w.tracks {
-		position := slices.IndexFunc(summary.tracks, func(candidate *trackSummary) bool { return candidate.config.Track == track.Config.Track })
-		stop, err := track.frames.open(summary.tracks[position].mergeFrames(ctx))
+		planned := summary.findTrack(track.Config.Track)
+		track.precedesLoss = planned.precedesLoss()
+		stop, err := track.frames.open(planned.mergeFrames(ctx))
 		defer stop()
 		w.keepError(err)
 	}
@@ -103,12 +104,13 @@ func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary
 	if !summary.firstHoldTime.IsZero() || len(startTimes) == 0 {
 		startTimes = append(startTimes, getLater(summary.firstHoldTime, summary.startTime))
 	}
-	w.startFile(slices.MinFunc(startTimes, time.Time.Compare))
+	w.startRange(summary, slices.MinFunc(startTimes, time.Time.Compare))
 	for track := w.selectTrack(); track != nil && w.err == nil; track = w.selectTrack() {
 		w.writeFrame(track)
 		w.keepError(w.file.FlushIfFull())
 	}
 	w.coverEvents(w.findOffAirSpan(maxTime).from.Add(media.MaxPartDuration))
+	w.coverRangeEnd(summary)
 	w.writeEvents(maxTime, w.getEnd())
 	w.endSection()
 	return w.err
@@ -248,8 +250,12 @@ func (w *timelineWriter) coverInterval(position time.Duration, captureTime time.
 
 // findOffAirSpan returns the first span that overlaps the time from the latest frame until limit. If there is none, the result has no cause and starts at limit.
 func (w *timelineWriter) findOffAirSpan(limit time.Time) offAirSpan {
-	for _, span := range w.offAirSpans {
-		if span.to.After(w.captureTime) && !span.from.After(limit) {
+	return findOffAirSpan(w.offAirSpans, w.captureTime, limit)
+}
+
+func findOffAirSpan(spans []offAirSpan, from, limit time.Time) offAirSpan {
+	for _, span := range spans {
+		if span.to.After(from) && !span.from.After(limit) {
 			return span
 		}
 	}

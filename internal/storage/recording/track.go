@@ -38,6 +38,10 @@ type trackWriter struct {
 	timescale  uint32
 	endTicks   int64
 	slateCount uint64
+	// precedesLoss is true if frames are lost between the track's last one in the range and its next one.
+	precedesLoss bool
+	// isComplete is true once the track needs no more filler.
+	isComplete bool
 }
 
 func (t *trackWriter) toTicks(position time.Duration) int64 {
@@ -114,7 +118,7 @@ func (t *trackWriter) measurePicture(frame *source.Frame) time.Duration {
 	if !hasSameClock(frame, next) || next.DecodeTime <= frame.DecodeTime {
 		return duration
 	}
-	distance, limit := next.DecodeTime-frame.DecodeTime, min(max(3*cmp.Or(frame.Interval, maxStillDuration), minStillDuration), maxStillDuration)
+	distance, limit := next.DecodeTime-frame.DecodeTime, getStillLimit(frame)
 	if next.FollowsLoss {
 		return min(duration, distance/2)
 	} else if next.Discontinuity != frame.Discontinuity && next.Keyframe {
@@ -124,6 +128,11 @@ func (t *trackWriter) measurePicture(frame *source.Frame) time.Duration {
 		return distance
 	}
 	return duration
+}
+
+// getStillLimit returns the time until the next picture from which frame is followed by a gap.
+func getStillLimit(frame *source.Frame) time.Duration {
+	return min(max(3*cmp.Or(frame.Interval, maxStillDuration), minStillDuration), maxStillDuration)
 }
 
 // appendAudio puts frame on the track's grid, at most half a frame from position.
@@ -170,8 +179,10 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 		} else if t.Audio != nil {
 			minDuration = minOutage
 		}
+	} else if next == nil && t.precedesLoss {
+		cause = CauseNotSaved
 	}
-	if !isOutage && !t.isInGap && end-t.getEnd() < minDuration || t.toTicks(limit) <= t.endTicks {
+	if t.isComplete || !isOutage && !t.isInGap && end-t.getEnd() < minDuration || t.toTicks(limit) <= t.endTicks {
 		return
 	}
 	switch {

@@ -1,0 +1,138 @@
+package recording
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// A range is a slice of the whole recording, so what lies just outside it decides its first frames and its first and last gap.
+
+// usualWriteDelay exceeds the time from an entry's capture until it is written, except after an outage. A longer delay costs another scan.
+const usualWriteDelay = 4 * time.Second
+
+// scanFirst is the first scan of the index. An entry can have the late frames of any time until it was
+// written, so the scan moves entriesFrom back to the last entry that was written before scanFrom.
+func (s *indexSummary) scanFirst(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		hasStarted := s.scanFrom.IsZero()
+		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.entriesFrom, s.scanTo) {
+			if hasStarted = hasStarted || err != nil || !getWriteTime(&record.Entry).After(s.scanFrom); !hasStarted {
+				break
+			} else if !yield(record, err) {
+				return
+			}
+		}
+		if hasStarted {
+			return
+		}
+		isFirst := true
+		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.scanFrom.Add(-media.BacklogReach), s.entriesFrom) {
+			if err != nil {
+				yield(nil, err)
+				return
+			} else if isFirst || !getWriteTime(&record.Entry).After(s.scanFrom) {
+				s.entriesFrom, isFirst = record.Entry.CaptureTime, false
+			}
+		}
+		s.store.ScanIndex(ctx, s.selection.Channel, s.entriesFrom, s.scanTo)(yield)
+	}
+}
+
+// addBoundaryRuns updates lastRun and followingRun.
+func (t *trackSummary) addBoundaryRuns(runs []Run) {
+	compare := func(a, b *Run) int {
+		return compareKeys(frameKey{session: a.Session, number: a.First}, frameKey{session: b.Session, number: b.First})
+	}
+	for position := range runs {
+		switch run := &runs[position]; {
+		case run.Track != t.config.Track || run.Count == 0:
+		case t.index.isBeforeEnd((&frameRange{Run: *run}).findStart()):
+			if t.lastRun == nil || compare(run, t.lastRun) > 0 {
+				t.lastRun = run
+			}
+		case t.followingRun == nil || compare(run, t.followingRun) < 0:
+			t.followingRun = run
+		}
+	}
+}
+
+// precedesLoss reports whether the host has numbered frames between lastRun and followingRun.
+func (t *trackSummary) precedesLoss() bool {
+	switch last, following := t.lastRun, t.followingRun; {
+	case last == nil || following == nil || t.index.formats.HasLegacy || len(t.index.phaseStarts[t.config.Track]) > 0:
+		return false // The numbers are not comparable.
+	case last.Session != following.Session:
+		return following.First > 0
+	default:
+		return following.First > last.First+uint64(last.Count)
+	}
+}
+
+// findResumeTime returns the capture time of the track's first frame after the range, or maxTime.
+func (t *trackSummary) findResumeTime() time.Time {
+	switch {
+	case t.lastRun != nil && !t.index.isBeforeEnd(t.lastRun.getCaptureTime(t.lastRun.LastDecodeTime)):
+		return t.index.selection.To
+	case t.followingRun != nil:
+		return t.followingRun.GetStartTime()
+	}
+	return maxTime
+}
+
+func (s *indexSummary) findTrack(track media.Track) *trackSummary {
+	return s.tracks[slices.IndexFunc(s.tracks, func(candidate *trackSummary) bool { return candidate.config.Track == track })]
+}
+
+// findResumeTime returns the capture time of the first frame of any track after the range, or maxTime.
+func (s *indexSummary) findResumeTime() time.Time {
+	resumeTime := maxTime
+	for _, track := range s.tracks {
+		resumeTime = getEarlier(resumeTime, track.findResumeTime())
+	}
+	return resumeTime
+}
+
+// isInsideOutage reports whether the range has no frame, and the whole recording has filler for it.
+func (s *indexSummary) isInsideOutage() bool {
+	resumeTime := s.findResumeTime()
+	return !s.hasMedia && s.hasEarlierEntry && resumeTime.Before(maxTime) && findOffAirSpan(s.offAirSpans, s.selection.From, resumeTime).cause == ""
+}
+
+// startRange starts the file, unless an earlier section has, and reports the gap in which the range starts. firstTime is that of its first content.
+func (w *timelineWriter) startRange(summary *indexSummary, firstTime time.Time) {
+	from := summary.selection.From
+	if !w.captureTime.IsZero() || !summary.hasEarlierEntry || firstTime.Sub(from) < minOutage {
+		w.startFile(firstTime)
+	} else if span := findOffAirSpan(w.offAirSpans, from, firstTime); span.cause == "" {
+		w.startFile(from)
+	} else {
+		w.startFile(firstTime)
+		w.file.OmitTime(from, firstTime, 0, span.cause)
+	}
+}
+
+// coverRangeEnd reports the gap in which the range ends, if frames follow it.
+func (w *timelineWriter) coverRangeEnd(summary *indexSummary) {
+	to, resumeTime := summary.selection.To, summary.findResumeTime()
+	if !resumeTime.Before(maxTime) || !to.After(w.getEndTime()) || resumeTime.Sub(w.getEndTime()) < minOutage {
+		return
+	}
+	if span := w.findOffAirSpan(resumeTime); span.cause != "" {
+		if slices.ContainsFunc(w.tracks, func(track *trackWriter) bool { return track.precedesLoss }) {
+			span.cause = CauseNotSaved
+		}
+		w.minEventPosition = w.getEnd()
+		w.file.OmitTime(w.getEndTime(), to, w.getEnd(), span.cause)
+		return
+	}
+	for _, track := range w.tracks {
+		// A picture lasts until the next one, which may be after the range.
+		track.isComplete = track.Audio == nil && track.last != nil && !track.isInGap && !track.precedesLoss &&
+			summary.findTrack(track.Config.Track).findResumeTime().Sub(track.last.CaptureTime) < getStillLimit(track.last)
+	}
+	w.fillTracks(w.getPosition(to), true)
+}

@@ -1,0 +1,117 @@
+package recording
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+func (s *cutStore) exportManifest(from, to time.Time) (*Manifest, error) {
+	export, err := Plan(s.t.Context(), s, Range{Channel: "ch0", Rendition: media.TrackVideo0, From: from, To: to})
+	if err != nil {
+		return nil, err
+	}
+	return export.Write(s.t.Context(), &bytes.Buffer{})
+}
+
+// listGapTracks returns the tracks of manifest that have a gap at captureTime, with its cause.
+func listGapTracks(manifest *Manifest, captureTime time.Time) (tracks []string) {
+	for _, gap := range manifest.Gaps {
+		if !captureTime.Before(gap.From) && captureTime.Before(gap.To) {
+			tracks = append(tracks, fmt.Sprint(gap.Track, " ", gap.Cause))
+		}
+	}
+	slices.Sort(tracks)
+	return slices.Compact(tracks)
+}
+
+func TestRangeListsTheGapsOfTheWholeRecording(t *testing.T) {
+	const length, tolerance = 3 * time.Second, 300 * time.Millisecond
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		pickDuration := newDurationPicker(random)
+		store, outage := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}, 1500*time.Millisecond+pickDuration(26*time.Second)
+		newCutter := func(generation uint32, now time.Time) *timeline.Cutter {
+			cutter, err := timeline.NewCutter(timeline.Options{
+				Channel: "ch0", Log: store, NextIndex: media.FirstIndex(generation), ReconnectWindow: 30 * time.Second, Acknowledge: func(publish.Acknowledgement) {},
+			}, now)
+			require.NoError(t, err)
+			return cutter
+		}
+		cutter, returnTime := newCutter(0, showStart), showStart.Add(length+outage)
+		publishSession(t, cutter, showStart, length)
+		switch seed % 3 {
+		case 0: // The origin writes hold entries.
+			for elapsed := length; elapsed < length+outage; elapsed += 100 * time.Millisecond {
+				cutter.Tick(showStart.Add(elapsed))
+			}
+		case 1: // The replicas restart.
+			cutter = newCutter(1, returnTime)
+		}
+		publishSession(t, cutter, returnTime, length)
+		whole, err := store.exportManifest(time.Time{}, time.Time{})
+		require.NoError(t, err)
+		require.NotEmpty(t, whole.Gaps)
+		for range 12 {
+			from := showStart.Add(pickDuration(2*length + outage))
+			to := from.Add(time.Second + pickDuration(outage))
+			manifest, err := store.exportManifest(from, to)
+			if seed%3 == 1 && from.After(showStart.Add(length)) && to.Before(returnTime) {
+				require.ErrorIs(t, err, ErrEmpty, "the file leaves out the whole range")
+				continue
+			}
+			description := fmt.Sprintf("seed %d, outage %s, range %s to %s", seed, outage, from.Sub(showStart), to.Sub(showStart))
+			require.NoError(t, err, description)
+			for at := from.Add(tolerance); at.Before(to.Add(-tolerance)); at = at.Add(100 * time.Millisecond) {
+				if expected := listGapTracks(whole, at); slices.Equal(expected, listGapTracks(whole, at.Add(-tolerance))) && slices.Equal(expected, listGapTracks(whole, at.Add(tolerance))) {
+					require.Equal(t, expected, listGapTracks(manifest, at), "%s, at %s", description, at.Sub(showStart))
+				}
+			}
+		}
+	}
+}
+
+func TestRangeOfSparsePicturesEndsWithoutAGap(t *testing.T) {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	store.runSchedule(0, hostSchedule{options: synthetic.Options{FrameRate: 1, KeyframeInterval: 2 * time.Second}, end: 10 * time.Second})
+	for to := 3 * time.Second; to < 7*time.Second; to += 150 * time.Millisecond {
+		manifest, err := store.exportManifest(showStart.Add(time.Second), showStart.Add(to))
+		require.NoError(t, err)
+		require.Empty(t, manifest.Gaps, "until %s", to)
+	}
+}
+
+// The hold entries of an origin of 5237dcef have the capture time of an outage's start, and the late frames of its end.
+func TestRangeHasTheLateFramesOfEntriesThatPrecedeIt(t *testing.T) {
+	for seed := range uint64(6) {
+		pickDuration := newDurationPicker(rand.New(rand.NewPCG(seed, 3)))
+		const outageStart = 3 * time.Second
+		schedule := hostSchedule{options: synthetic.Options{FrameRate: 5, KeyframeInterval: 2 * time.Second, AudioBitrate: 32_000}, outageStart: outageStart}
+		schedule.outageEnd = 25*time.Second + pickDuration(7*time.Second)
+		schedule.end = schedule.outageEnd - time.Duration(1+seed%3)*2*time.Second
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		store.runSchedule(0, schedule)
+		for _, record := range store.records {
+			if entry := &record.Entry; entry.Hold {
+				writeTime := getWriteTime(entry)
+				entry.CaptureTime = showStart.Add(outageStart)
+				entry.CutDelay = writeTime.Sub(getEndTime(entry))
+			}
+		}
+		decodable := store.listDecodableFrames()
+		for range 8 {
+			from := 16*time.Second + pickDuration(schedule.end-17*time.Second)
+			store.checkRange(schedule, decodable, from, from+time.Second+pickDuration(5*time.Second))
+		}
+	}
+}
