@@ -270,7 +270,8 @@ func TestShownFrameSurvivesTheLossOfTheOriginWithTheHost(t *testing.T) {
 }
 
 // checkSiteLoss ends a show with the loss of the host and of one replica's chunk log, which is mostly the origin's. Half of the shows have other faults before.
-// In a quarter, the other replicas lose power at the same time, and another host continues the channel.
+// In a quarter, the other replicas lose power at the same time, and another host continues half of those channels.
+// A quarter of the shows are ended just before the loss.
 func checkSiteLoss(t *testing.T, random *rand.Rand) {
 	runs, options, losesPower := drawEncoderRuns(random)[:1], drawStreamingOptions(random), random.IntN(4) == 0
 	options.isImmediate, options.demand[drawOne(random, nodeNames...)] = false, allTracks
@@ -278,7 +279,15 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		c.scheduleFaults(random, runs, runs[0].Duration)
 	}
-	h := &host{cluster: c, beforeLoss: func() {
+	h, endsShow, hasNextHost := &host{cluster: c}, c.random.IntN(4) == 0, c.random.IntN(2) == 0
+	if endsShow {
+		// The last entries name pictures whose data never arrives.
+		c.schedule(runs[0].Duration-50*time.Millisecond, func() { c.uplink.videoCutUntil = time.Now().Add(time.Second) })
+	}
+	h.beforeLoss = func() {
+		if endsShow {
+			h.endShowBehindVideo()
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		lost := c.findOrigin()
@@ -292,16 +301,13 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 				n.crash(drawDuration(random, time.Second, 5*time.Second))
 			}
 		}
-	}}
-	if losesPower {
+	}
+	if losesPower && hasNextHost {
 		next := runs[0]
 		next.Transition, next.Jump = replaceHost, 0
 		runs = append(runs, next)
 	}
-	h.runShow(t, runs, 45*time.Second)
-	if last := c.findOrigin(); last == nil || last.origin.cutter.Session() == 0 {
-		t.Skip("two replicas have failed, and no host has continued the channel")
-	}
+	h.runShow(t, runs, 75*time.Second)
 	h.checkViewers(t)
 	h.checkChunks(t)
 	for track, frames := range h.frames {
@@ -312,6 +318,17 @@ func checkSiteLoss(t *testing.T, random *rand.Rand) {
 	for _, n := range c.nodes {
 		require.Empty(t, n.chunkLog, "chunk log of %s", n.name)
 	}
+}
+
+// endShowBehindVideo ends the show as an operator does, and returns once that entry is saved.
+func (h *host) endShowBehindVideo() {
+	h.publisher.Close()
+	h.cluster.mutex.Lock()
+	if n := h.cluster.findOrigin(); n != nil {
+		n.origin.cutter.Finish(true, time.Now())
+	}
+	h.cluster.mutex.Unlock()
+	time.Sleep(300 * time.Millisecond)
 }
 
 // TestDeposedOriginStreamsToNoReplicaThatHasFencedIt lets followers take over from an origin that does not learn of it at once.

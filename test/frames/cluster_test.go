@@ -37,11 +37,13 @@ type cluster struct {
 	startTime time.Time
 	nodes     []*node
 	// actions are in the order of their times.
-	actions         []action
-	generation      uint32
-	previousSession uint64
-	reconnectWindow time.Duration
-	uplink          uplink
+	actions    []action
+	generation uint32
+	// generationStartedAt is zero in the first generation.
+	generationStartedAt time.Time
+	previousSession     uint64
+	reconnectWindow     time.Duration
+	uplink              uplink
 	// savedEvents has the time of each bid whose entry an origin has reported as saved.
 	savedEvents map[string]time.Time
 	// neverSheds keeps the origins from drawing shortages of CPU time.
@@ -122,7 +124,7 @@ func (c *cluster) findOrigin() (latest *node) {
 
 // startGeneration does what the registry does for a fenced stream.
 func (c *cluster) startGeneration() {
-	c.generation++
+	c.generation, c.generationStartedAt = c.generation+1, time.Now()
 	c.logf("generation %d starts", c.generation)
 	for _, n := range c.nodes {
 		if n.machine != nil {

@@ -75,6 +75,9 @@ func (s *streamer) tick() {
 	firstNeeded := s.machine.FindFirstNeeded()
 	maps.DeleteFunc(s.chunkLog, func(sequence uint64, _ []byte) bool { return sequence < firstNeeded })
 	target := s.findOrigin()
+	if target == nil && len(s.machine.ListOverdueStreams()) > 0 && s.isShowOver() {
+		s.node.machine.RequestOrigin(s.getStream())
+	}
 	if target == nil || target != s.node && (s.isCutOff() || target.isCutOff()) {
 		return
 	}
@@ -85,6 +88,12 @@ func (s *streamer) tick() {
 	}
 }
 
+// isShowOver stands for the show state of package node/ingest: the log has ended, or the generation has had no host for the reconnect window.
+func (s *streamer) isShowOver() bool {
+	top := s.node.machine.GetStatus(s.getStream()).Top
+	return top.EndsShow || top.Payload == nil && time.Since(s.generationStartedAt) > s.reconnectWindow
+}
+
 // saveChunk does what package node/ingest does for an overdue chunk.
 func (s *streamer) saveChunk(cutter *timeline.Cutter, stream replication.StreamID, chunk *media.SourceChunk) {
 	frames := media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()}
@@ -93,6 +102,9 @@ func (s *streamer) saveChunk(cutter *timeline.Cutter, stream replication.StreamI
 		s.machine.Settle(stream, chunk.Session, chunk.Track, frames)
 	case timeline.FramesMissing:
 		run, err := chunk.RestoreRun()
+		if s.isShowOver() {
+			cutter.AdoptEndedSession(s.previousSession, time.Now())
+		}
 		if err == nil {
 			err = cutter.RestoreFrames(run, time.Now())
 		}

@@ -370,9 +370,9 @@ func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
 // propagation passes a committed record on, and fails if the request must not report success yet.
 type propagation func(context.Context, *cluster.Channel) error
 
-// changeChannel commits change to the channel of the request's path, propagates it and writes the result.
-func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, propagate propagation, change func(*cluster.Channel) error) error {
-	channel, err := s.registry.UpdateChannel(r.Context(), r.PathValue("id"), func(channel *cluster.Channel) error {
+// commitChange commits change to the channel called id, and propagates it.
+func (s *Server) commitChange(ctx context.Context, id string, propagate propagation, change func(*cluster.Channel) error) (*cluster.Channel, error) {
+	channel, err := s.registry.UpdateChannel(ctx, id, func(channel *cluster.Channel) error {
 		wasEnded := channel.Ended
 		err := change(channel)
 		if channel.Ended && !wasEnded {
@@ -381,9 +381,15 @@ func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey
 		return err
 	})
 	if err != nil {
-		return addStatus(err)
+		return nil, addStatus(err)
 	}
-	if err := propagate(r.Context(), channel); err != nil {
+	return channel, propagate(ctx, channel)
+}
+
+// changeChannel is commitChange for the channel of the request's path, and writes the result.
+func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey string, propagate propagation, change func(*cluster.Channel) error) error {
+	channel, err := s.commitChange(r.Context(), r.PathValue("id"), propagate, change)
+	if err != nil {
 		return err
 	}
 	if channel.Deleted {
@@ -432,6 +438,9 @@ func (s *Server) clearDeletedPlacement(ctx context.Context, id string) error {
 
 func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.registry.GetRevision(r.Context()); err != nil {
+		return err
+	}
+	if err := s.saveFramesBeforeDeletion(r.Context(), r.PathValue("id")); err != nil {
 		return err
 	}
 	if err := controller.ClearChannel(r.Context(), s.env, s.registry, r.PathValue("id")); err != nil {

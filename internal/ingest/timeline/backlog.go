@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -17,6 +18,8 @@ const (
 	maxQueuedBytes = maxHeldBytes / 3
 	// maxLateFrameAge leaves the queue time to drain within media.BacklogReach.
 	maxLateFrameAge = (resendWindow + media.BacklogReach) / 2
+	// maxRecordLead is how much later than an entry the frames of its backlog records may have been captured.
+	maxRecordLead = 10 * time.Second
 )
 
 // backlog has the late frames, of any session, that have their data and wait for the next entry.
@@ -64,11 +67,23 @@ func (c *Cutter) addLateFrame(added *frame) error {
 // markLate makes late a frame of the backlog, unless no reader could find or decode it there.
 func (c *Cutter) markLate(late *frame) {
 	previous := late.input.held[late.Number-1]
-	if c.tickedAt.Sub(late.findCaptureTime()) > maxLateFrameAge || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
+	if c.findCarrierTime(late.findCaptureTime()).Sub(late.findCaptureTime()) > maxLateFrameAge || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
 		c.discardFrame(late)
 	} else if late.isLate = true; late.Data != nil {
 		c.queueLateFrame(late)
 	}
+}
+
+// findCarrierTime returns about the capture time of the entry that would carry a late frame from capturedAt.
+// The entries of an adopted session stay within a reader's reach of their frames, however long the outage was.
+func (c *Cutter) findCarrierTime(capturedAt time.Time) time.Time {
+	switch {
+	case !c.session.isAdopted:
+		return c.tickedAt
+	case c.last != nil:
+		return c.last.CaptureTime
+	}
+	return slices.MinFunc([]time.Time{c.tickedAt, capturedAt.Add(resendWindow)}, time.Time.Compare)
 }
 
 func (c *Cutter) queueLateFrame(late *frame) {
@@ -82,9 +97,13 @@ func (c *Cutter) queueLateFrame(late *frame) {
 	late.input.session.backlogBytes += late.Size
 }
 
-// takeBacklog names the next record of track in state, and returns its payload, or nil if no frame waits.
-func (c *Cutter) takeBacklog(track media.Track, state *media.OriginState, now time.Time) []byte {
-	runs := c.backlog.takeRuns(track)
+// takeBacklog names the record of track for entry in state, and returns its payload, or nil if no frame waits for it.
+func (c *Cutter) takeBacklog(track media.Track, entry *media.IndexEntry, state *media.OriginState, now time.Time) []byte {
+	// Readers look for a record among the entries that were captured around or after its frames.
+	// A capture time after now is from before a step of the clock, and no later entry is nearer to it.
+	runs := c.backlog.takeRuns(track, func(late *frame) bool {
+		return late.findCaptureTime().Sub(entry.CaptureTime) <= maxRecordLead || late.findCaptureTime().After(now)
+	})
 	if len(runs) == 0 {
 		return nil
 	}
@@ -105,11 +124,11 @@ func (c *Cutter) takeBacklog(track media.Track, state *media.OriginState, now ti
 	return payload
 }
 
-// takeRuns removes the frames for one record from the queue of track.
-func (b *backlog) takeRuns(track media.Track) (runs [][]*frame) {
+// takeRuns removes the frames for one record from the queue of track, up to the first for which isDue is false.
+func (b *backlog) takeRuns(track media.Track, isDue func(*frame) bool) (runs [][]*frame) {
 	queue, size := &b.queues[track], 0
 	var duration time.Duration
-	for len(*queue) > 0 && (size < fullRecordBytes || duration < fullRecordDuration) && size+(*queue)[0].Size <= maxSlotBytes {
+	for len(*queue) > 0 && (size < fullRecordBytes || duration < fullRecordDuration) && size+(*queue)[0].Size <= maxSlotBytes && isDue((*queue)[0]) {
 		late, index := (*queue)[0], 0
 		for index < len(runs) && !late.follows(runs[index][len(runs[index])-1]) {
 			index++

@@ -144,7 +144,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 		}
 		c.session = newSession(start.Session, now)
 	}
-	if start.Version < publish.Version && c.session.legacyHost == nil {
+	if c.session.isAdopted = false; start.Version < publish.Version && c.session.legacyHost == nil {
 		c.session.legacyHost = newLegacyHost(c.session)
 	}
 	if c.session.firstUnacknowledged = start.FirstUnacknowledged; c.last == nil && start.IsResumed() {

@@ -60,7 +60,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	}
 	c.cutDerivedTracks(entry, &state, &next, now)
 	c.completeEntry(entry, &next, now)
-	audioBacklog, videoBacklog := c.takeBacklog(media.TrackAudioBacklog, &state, now), c.takeBacklog(media.TrackVideoBacklog, &state, now)
+	audioBacklog, videoBacklog := c.takeBacklog(media.TrackAudioBacklog, entry, &state, now), c.takeBacklog(media.TrackVideoBacklog, entry, &state, now)
 	record.OriginState = state.Encode()
 
 	c.last, c.layout, c.unsaved = entry, next.layout, append(c.unsaved, entry)
@@ -106,7 +106,7 @@ func (c *Cutter) findCaptureTime(next *cut, now time.Time) time.Time {
 	session := c.session
 	switch {
 	case next.isHold && c.last == nil:
-		return now.Add(next.start - next.end - holdMargin)
+		return c.findCarrierTime(c.backlog.findLatestCaptureTime()).Add(next.start - next.end - holdMargin)
 	case next.isHold:
 		return findCaptureEnd(c.last).Add(next.skippedDuration)
 	}

@@ -56,8 +56,17 @@ func (s *session) findFrameState(track media.Track, number uint64) FrameState {
 	return FramesMissing
 }
 
+// AdoptEndedSession lets a generation that no host has reached take restored frames. sessionID is the last session
+// of the earlier generations, whose show must be over: the entries that carry the frames end a show, and start none.
+func (c *Cutter) AdoptEndedSession(sessionID uint64, now time.Time) {
+	if c.session == nil {
+		c.session, c.resumedAt = newSession(sessionID, now), now
+		c.session.isAdopted, c.session.finish = true, &publish.Finish{EndShow: true}
+	}
+}
+
 // RestoreFrames queues the missing frames of run for a backlog record. It does nothing
-// in a generation that no host has reached, or while the backlog is full.
+// before the generation has a session, or while the backlog is full.
 func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 	if c.observeTime(now); c.session == nil || c.IsBacklogFull() {
 		return nil

@@ -32,6 +32,8 @@ type session struct {
 	isReplaced bool
 	// isRestored marks the state of Cutter.RestoreFrames, which has no host.
 	isRestored bool
+	// isAdopted marks the session of Cutter.AdoptEndedSession, until its host returns.
+	isAdopted bool
 	// finish is the host's Finish, until it sends another live frame.
 	finish *publish.Finish
 	// firstUnacknowledged is that of the latest Start.

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
@@ -41,6 +43,8 @@ type saveFramesRequest struct {
 	Ranges     []frameRange
 	// Record is empty or an encoded media.BacklogRecord.
 	Record []byte
+	// StartsOrigin asks a replica to become the origin if the show is over. A majority has answered that it expects none.
+	StartsOrigin bool `json:",omitempty"`
 }
 
 type frameRange struct {
@@ -58,7 +62,10 @@ func (s *Service) saveFrames(ctx context.Context, chunks []*media.SourceChunk) (
 	for _, chunk := range chunks {
 		request.Ranges = append(request.Ranges, frameRange{chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()}})
 	}
-	states, _, err := callOrigin[saveFramesRequest, []timeline.FrameState](ctx, s.env, request.Channel, methodSaveFrames, request)
+	states, showState, err := callOrigin[saveFramesRequest, []timeline.FrameState](ctx, s.env, request.Channel, methodSaveFrames, request)
+	if request.StartsOrigin = err == nil && states == nil && showState == StateEnded; request.StartsOrigin {
+		states, _, err = callOrigin[saveFramesRequest, []timeline.FrameState](ctx, s.env, request.Channel, methodSaveFrames, request)
+	}
 	if err != nil || states == nil || len(*states) != len(chunks) {
 		return nil
 	}
@@ -70,6 +77,9 @@ func (s *Service) saveFrames(ctx context.Context, chunks []*media.SourceChunk) (
 		} else if state == timeline.FramesMissing && size < maxRestoredBytes {
 			if run, err := chunk.RestoreRun(); err == nil {
 				missing.Runs, size = append(missing.Runs, run), size+len(chunk.Payload)
+			} else {
+				s.env.Logger.Error("dropping a malformed chunk that no saved part has", "channel", request.Channel, "error", err)
+				settled = append(settled, chunk)
 			}
 		}
 	}
@@ -86,7 +96,7 @@ func isDeletedGeneration(record *cluster.Channel, generation uint32) bool {
 	return record.Deleted && generation <= record.Generation || record.LastDeletion != nil && generation <= record.LastDeletion.Generation
 }
 
-func (s *Service) serveSaveFrames(_ context.Context, _ string, request saveFramesRequest) (reply originReply[[]timeline.FrameState], err error) {
+func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFramesRequest) (reply originReply[[]timeline.FrameState], err error) {
 	if record := s.env.Directory.GetChannelRecord(request.Channel); isDeletedGeneration(&record, request.Generation) {
 		return reply, fmt.Errorf("generation %d of channel %s is deleted", request.Generation, request.Channel)
 	}
@@ -96,7 +106,14 @@ func (s *Service) serveSaveFrames(_ context.Context, _ string, request saveFrame
 			return reply, err
 		}
 	}
+	if request.StartsOrigin && s.hasReportedEnd(request.Channel, s.findStateWithoutOrigin(request.Channel, s.replicas.GetLogStatus(request.Channel))) {
+		s.startOriginForFrames(ctx, request.Channel)
+	}
 	isOrigin := s.withShow(request.Channel, func(show *show) {
+		if len(frames.Runs) > 0 && show.cutter.Session() == 0 && s.hasReportedEnd(request.Channel, show.findState()) {
+			session := cmp.Or(s.env.Directory.GetChannelRecord(request.Channel).PreviousSession, frames.Runs[0].Session)
+			show.cutter.AdoptEndedSession(session, s.env.Transport.Now())
+		}
 		for index := 0; index < len(frames.Runs) && err == nil; index++ {
 			err = show.cutter.RestoreFrames(frames.Runs[index], s.env.Transport.Now())
 		}
@@ -113,4 +130,24 @@ func (s *Service) serveSaveFrames(_ context.Context, _ string, request saveFrame
 		reply.State = s.findStateWithoutOrigin(request.Channel, s.replicas.GetLogStatus(request.Channel))
 	}
 	return reply, err
+}
+
+// hasReportedEnd reports whether the show, which has state, is over and its notifications say so. Until
+// then a host may continue it, and a new generation without one would start its reconnect window again.
+func (s *Service) hasReportedEnd(channel string, state ShowState) bool {
+	latest, hasLatest := s.outbox.FindLatest(channel)
+	return state == StateEnded && (!hasLatest || getNotifiedState(latest) == StateEnded)
+}
+
+// startOriginForFrames makes this node the origin of channel if no other is, and waits until it has a show.
+func (s *Service) startOriginForFrames(ctx context.Context, channel string) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	if _, err := s.replicas.Acquire(ctx, channel); err != nil {
+		s.env.Logger.Debug("no origin started for streamed frames", "channel", channel, "error", err)
+		return
+	}
+	for ctx.Err() == nil && !s.withShow(channel, func(*show) {}) {
+		time.Sleep(tickInterval)
+	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,13 @@ func (s *Service) saveOverdueFrames(ctx context.Context) {
 	})
 }
 
+// HasUnsettledChunks reports whether this node's chunk log has frames of channel that it does not know to be saved.
+func (s *Service) HasUnsettledChunks(channel string) bool {
+	s.lock()
+	defer s.unlock()
+	return s.streaming.HasLoggedChunks(channel)
+}
+
 func (s *Service) listOverdueChunks(stream replication.StreamID) []*media.SourceChunk {
 	s.lock()
 	defer s.unlock()
@@ -67,10 +75,13 @@ func (s *Service) listOverdueChunks(stream replication.StreamID) []*media.Source
 // saveOverdueChunks returns the age of a chunk that it has offered to the origin, or 0.
 func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) (age time.Duration) {
 	s.settleFromLog(stream, s.listOverdueChunks(stream))
-	now := s.env.Transport.Now()
+	now, maxAge := s.env.Transport.Now(), s.env.Config.Retention
+	if s.env.Config.Archive != "" {
+		maxAge = math.MaxInt64
+	}
 	// The parts of such a chunk may have been saved and deleted, and a backlog record would keep its frames beyond retention.
 	s.settleChunks(stream, slices.DeleteFunc(s.listOverdueChunks(stream), func(chunk *media.SourceChunk) bool {
-		return now.Sub(chunk.CaptureTime) < s.env.Config.Retention
+		return now.Sub(chunk.CaptureTime) < maxAge
 	}))
 	chunks := s.listOverdueChunks(stream)
 	if len(chunks) == 0 || s.saveFrames == nil || ctx.Err() != nil {

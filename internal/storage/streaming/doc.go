@@ -18,6 +18,6 @@
 // a chunk that it and a peer have flushed. A follower flushes no chunk of an epoch that it has fenced.
 //
 // Each replica keeps a logged chunk until a saved part has its frames. If none does in time, as after the loss
-// of the origin together with the host, the chunk is overdue: the caller then gives its frames to the current
-// origin, like a host's resend. Any two replicas include one that holds an announced chunk.
+// of the origin together with the host, the chunk is overdue: the caller then gives its frames to an
+// origin, like a host's resend. A logged chunk has no age limit here. Any two replicas include one that holds an announced chunk.
 package streaming

@@ -13,8 +13,6 @@ const (
 	overdueDelay = 2 * time.Second
 	// rewriteInterval is how often an overdue chunk is written again, so that it does not keep every later segment of the log.
 	rewriteInterval = 5 * time.Second
-	// maxChunkAge is the time from its capture for which a chunk is kept. A host keeps its frames for as long.
-	maxChunkAge = 5 * time.Minute
 	// maxRows is the number of entries, about 6 s, whose parts can settle chunks.
 	maxRows = 32
 )
@@ -86,20 +84,17 @@ func (s *stream) settle(session uint64, track media.Track, frames media.FrameRan
 	})
 }
 
-// sweepChunks drops expired chunks, writes overdue ones again, and reports whether s has any left.
+// sweepChunks drops the overdue chunks that are not logged, writes the others again, and reports whether s has any left.
 func (m *Machine) sweepChunks(s *stream) (hasChunks bool) {
-	oldestCaptureTime := m.effects.Now().Add(-maxChunkAge)
 	for track := range s.held {
 		s.held[track] = slices.DeleteFunc(s.held[track], func(chunk *heldChunk) bool {
 			if chunk.sequence == 0 {
 				return m.now >= chunk.arrivedAt+overdueDelay
 			}
-			// Both clocks must agree, because cluster time can step.
-			isExpired := m.now >= chunk.arrivedAt+rewriteInterval && chunk.CaptureTime.Before(oldestCaptureTime) || m.now >= chunk.arrivedAt+2*maxChunkAge
-			if !isExpired && m.now >= chunk.writtenAt+rewriteInterval {
+			if m.now >= chunk.writtenAt+rewriteInterval {
 				m.writeChunk(s, chunk)
 			}
-			return isExpired
+			return false
 		})
 		hasChunks = hasChunks || len(s.held[track]) > 0
 	}
@@ -161,4 +156,13 @@ func (m *Machine) ListOverdueChunks(id replication.StreamID) (chunks []*media.So
 		}
 	}
 	return chunks
+}
+
+// HasLoggedChunks reports whether any generation of channel has a logged chunk that no saved part is known to have.
+func (m *Machine) HasLoggedChunks(channel string) bool {
+	return slices.ContainsFunc(m.order, func(s *stream) bool {
+		return s.id.Channel == channel && slices.ContainsFunc(s.held[:], func(held []*heldChunk) bool {
+			return slices.ContainsFunc(held, func(chunk *heldChunk) bool { return chunk.sequence != 0 })
+		})
+	})
 }

@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+	"github.com/sobel-market/livedge/internal/testbed/synthetic"
+)
+
+// streamedShow is a show with an archive, and a viewer that takes chunks.
+type streamedShow struct {
+	*apiClient
+	directory string
+	publisher atomic.Pointer[client.Publisher]
+	// isAheadOfEntries is true while the viewer has audio that the next entry will name, which is not due yet.
+	isAheadOfEntries atomic.Bool
+
+	mutex sync.Mutex // guards shownAudio
+	// shownAudio has the numbers of the audio frames that the viewer got in chunks.
+	shownAudio []uint64
+}
+
+func startStreamedShow(t *testing.T) *streamedShow {
+	s := &streamedShow{directory: t.TempDir()}
+	s.apiClient = newAPIClient(t, startCluster(t, launcher.Options{
+		Archive: "file://" + s.directory, ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 5 * time.Second },
+	}))
+	startHost(t, s.Cluster, createChannel(t, s.Cluster, "auction", "east"), func(options *host.Options) {
+		useLowBitrates(options)
+		options.OnStart = s.publisher.Store
+	})
+	waitForShows(t, s.Cluster, "auction", hasOneShow)
+	var entryEnd time.Duration
+	viewer, err := client.NewViewer(client.ViewerOptions{EdgeURLs: []string{s.WithRole(cluster.RoleEdge)[0].HTTPURL}, Channel: "auction", Trace: client.ViewerTrace{
+		OnEntry: func(_ string, entry *client.IndexEntry) { entryEnd = entry.End() },
+		OnChunk: func(chunk client.ViewerChunk) {
+			frames, _ := fmp4.DecodeFragment(chunk.Data) // The end of a part has no data.
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			for _, frame := range frames {
+				if stamp, found := synthetic.ReadAudioStamp(frame.Data); found {
+					s.shownAudio = append(s.shownAudio, stamp.Index)
+					lead := media.TicksToDuration(frame.DecodeTime, 48000) - entryEnd
+					s.isAheadOfEntries.Store(len(s.shownAudio) > 100 && lead > 0 && lead < 100*time.Millisecond)
+				}
+			}
+		},
+	}})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = viewer.Run(ctx) }) // The test's faults end it.
+	t.Cleanup(running.Wait)
+	t.Cleanup(cancel)
+	require.Eventually(t, s.isAheadOfEntries.Load, time.Minute, time.Millisecond)
+	return s
+}
+
+// waitForShownAudio requires that the archive gets one show, with each audio frame that the viewer got.
+func (s *streamedShow) waitForShownAudio(t *testing.T) {
+	waitUntil(t, 90*time.Second, func() error {
+		playlists, err := filepath.Glob(filepath.Join(s.directory, "auction", "*", "v0.m3u8"))
+		if err != nil || len(playlists) != 1 {
+			return fmt.Errorf("the archive has the playlists %v, expected one: %w", playlists, err)
+		}
+		archived := listStamps(t, func(name string) []byte {
+			content, err := os.ReadFile(filepath.Join(filepath.Dir(playlists[0]), name))
+			require.NoError(t, err)
+			return content
+		}, "v0.m3u8")[media.TrackAudio]
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if missing := slices.DeleteFunc(slices.Clone(s.shownAudio), func(number uint64) bool { return slices.Contains(archived, number) }); len(missing) > 0 {
+			return fmt.Errorf("the archive lacks the shown audio frames %v", missing)
+		}
+		return nil
+	})
+}
+
+func TestShownFramesAreArchivedAfterAllReplicasRestartWithoutAHost(t *testing.T) {
+	t.Parallel()
+	s := startStreamedShow(t)
+	s.publisher.Load().Close()
+	var faults sync.WaitGroup
+	for _, node := range s.WithRole(cluster.RoleRegional) {
+		faults.Go(func() { require.NoError(t, s.Kill(t.Context(), node.Name)) })
+	}
+	faults.Wait()
+	for _, node := range s.WithRole(cluster.RoleRegional) {
+		require.NoError(t, s.Restart(t.Context(), node.Name, ""))
+	}
+	s.waitForShownAudio(t)
+	waitForShows(t, s.Cluster, "auction", hasOneEndedShow)
+	s.waitForShowState("auction", "ended")
+}
+
+func TestShownFramesOfADeletedLiveChannelAreArchived(t *testing.T) {
+	t.Parallel()
+	s := startStreamedShow(t)
+	s.publisher.Load().Close()
+	waitUntil(t, time.Minute, func() error {
+		if status, body := s.send("DELETE /v1/channels/auction", ""); status == 503 {
+			return fmt.Errorf("the deletion is refused: %s", body)
+		}
+		return nil
+	})
+	s.call(404, "GET /v1/channels/auction", "")
+	s.waitForShownAudio(t)
+}
