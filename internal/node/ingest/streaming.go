@@ -43,7 +43,7 @@ type saveFramesRequest struct {
 	Ranges     []frameRange
 	// Record is empty or an encoded media.BacklogRecord.
 	Record []byte
-	// StartsOrigin asks a replica to become the origin if the show is over. A majority has answered that it expects none.
+	// StartsOrigin asks a replica to become the origin without a host. A majority has answered that the show is over.
 	StartsOrigin bool `json:",omitempty"`
 }
 
@@ -110,7 +110,7 @@ func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFra
 		s.startOriginForFrames(ctx, request.Channel)
 	}
 	isOrigin := s.withShow(request.Channel, func(show *show) {
-		if len(frames.Runs) > 0 && show.cutter.Session() == 0 && s.hasReportedEnd(request.Channel, show.findState()) {
+		if request.StartsOrigin && len(frames.Runs) > 0 && show.cutter.Session() == 0 && s.hasReportedEnd(request.Channel, show.findState()) {
 			session := cmp.Or(s.env.Directory.GetChannelRecord(request.Channel).PreviousSession, frames.Runs[0].Session)
 			show.cutter.AdoptEndedSession(session, s.env.Transport.Now())
 		}

@@ -324,7 +324,8 @@ func (m *showMonitor) reportSupersededShow(ctx context.Context, record *cluster.
 		return errors.Is(err, replica.ErrAbsent)
 	}
 	first, err := media.DecodeIndexRecord(payload)
-	if err == nil && !m.isShowContinued(record.ID, newShowPosition(last), timeline.FindSession(first), getCutTime(&first.Entry)) {
+	// A first entry that ends a show only carries late frames.
+	if err == nil && (first.Entry.EndOfShow || !m.isShowContinued(record.ID, newShowPosition(last), timeline.FindSession(first), getCutTime(&first.Entry))) {
 		m.outbox.Hold(m.newInterruption(record.ID, media.GenerationOf(last.Entry.Index), StateEnded, last.Entry.CaptureTime))
 	}
 	return true
