@@ -41,6 +41,9 @@ type viewerPosition struct {
 	// audioChunk and videoChunk are the latest chunks that play, and videoEnd ends all video of videoTrack.
 	audioChunk, videoChunk chunkPosition
 	videoEnd               playout.Point
+	// audioFrames and videoFrames are those of the audio and of videoTrack that the buffer has got.
+	audioFrames, videoFrames frameSet
+	entryFrames              entryFrames
 	// firstVideoTime is when the join's video began to arrive, at firstVideoPoint.
 	firstVideoTime  time.Duration
 	firstVideoPoint playout.Point
@@ -159,6 +162,9 @@ type receivedPart struct {
 	compositionOffset time.Duration
 	keyframe          bool
 	isFallback        bool
+	// frames is empty if the numbers of the host's frames are unknown. isRepeat is true if the same response has had one of them.
+	frames   frameRange
+	isRepeat bool
 	// after is set for a chunk.
 	after   push.FramePosition
 	isChunk bool
@@ -194,7 +200,12 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	}
 	stream.messageTime = now
 	span, isNewIndex := part.timing, !part.isChunk && part.Index >= v.nextAudio
-	isNewMedia := (part.isChunk || isNewIndex && !part.isEnd) && span.TrimBefore(v.lastAudio.EndPoint())
+	knownEnd := v.lastAudio.EndPoint()
+	if knownEnd.Sub(span.StartPoint()) <= overlapTolerance {
+		// A new origin can list known frames at later positions.
+		knownEnd = selectLaterPoint(knownEnd, part.findKnownEnd(v.audioFrames))
+	}
+	isNewMedia := (part.isChunk || isNewIndex && !part.isEnd) && span.TrimBefore(knownEnd)
 	if part.Data != nil || isNewMedia {
 		stream.audioAge = now - span.Captured
 	}
@@ -218,6 +229,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	if now-v.audioTime >= failover.SilenceTimeout {
 		v.audioResumeTime = now
 	}
+	v.audioFrames.add(part.frames)
 	span.Index = max(span.Index, v.lastAudio.Index) // The bound of a chunk can be lower than the previous one.
 	v.lastAudio, v.audioTime, v.audioAge = span, now, stream.audioAge
 	if part.isChunk {

@@ -24,6 +24,8 @@ type pushReader struct {
 	// entry is the last entry, which describes the audio part that follows it.
 	// Its byte slices are invalid after handleEntry.
 	entry *media.IndexEntry
+	// lastFrames has the latest frames of each track that the response has had, or that its request names.
+	lastFrames [media.TrackCount]frameRange
 }
 
 func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpconn.Conn, report ViewerResponse) error {
@@ -35,6 +37,10 @@ func (v *Viewer) readPush(ctx context.Context, stream *viewerStream, conn *httpc
 	}
 	v.update(stream, func(time.Duration) { v.clock.ObserveRoundTrip(report.Started.Sub(sent)) })
 	reader := pushReader{viewer: v, stream: stream, body: response}
+	if request := stream.request; request.AllowsChunks {
+		reader.lastFrames[stream.video] = frameRange{session: request.VideoAfter.Session, end: request.VideoAfter.NextFrame}
+		reader.lastFrames[media.TrackAudio] = frameRange{session: request.AudioAfter.Session, end: request.AudioAfter.NextFrame}
+	}
 	for err == nil {
 		err = reader.readMessage()
 	}
@@ -55,7 +61,7 @@ func (r *pushReader) readMessage() error {
 		r.stream.meter.begin()
 	}
 	return readBody(r.body, size, func(body []byte) error {
-		if messageType == push.TypeEntry && !r.stream.audio || messageType == push.TypePadding {
+		if messageType == push.TypePadding {
 			return nil
 		}
 		if messageType == push.TypeChunk {
@@ -96,6 +102,9 @@ func (r *pushReader) handleMessage(message push.Message) error {
 	case push.Gap:
 		viewer.update(stream, func(time.Duration) { viewer.handleGap(stream, message) })
 	case push.Switch:
+		if message.Track.IsVideo() {
+			r.lastFrames[message.Track] = frameRange{}
+		}
 		viewer.update(stream, func(now time.Duration) { viewer.handleSwitch(now, stream, message) })
 	case push.Move:
 		viewer.update(stream, func(time.Duration) { viewer.handleMove(stream, message) })
@@ -119,6 +128,9 @@ func (v *Viewer) reportInit(stream *viewerStream, track Track, data []byte) {
 
 func (r *pushReader) handleEntry(now time.Duration) {
 	viewer, stream, entry := r.viewer, r.stream, r.entry
+	if viewer.entryFrames.add(entry); !stream.audio {
+		return
+	}
 	if trace := viewer.options.Trace.OnEntry; trace != nil && !isOverlap(entry.Index, stream.request.From, stream.nextEntry, viewer.nextEntry) {
 		trace(stream.edge.URL, entry)
 	}
@@ -152,6 +164,13 @@ func (r *pushReader) handleEntry(now time.Duration) {
 	}
 }
 
+// numberFrames takes the next part or chunk of the response, which has frames unless it only ends a part.
+func (r *pushReader) numberFrames(part *receivedPart, frames frameRange) {
+	if last := &r.lastFrames[part.Track]; !part.isEnd && !frames.isEmpty() {
+		part.frames, part.isRepeat, *last = frames, frames.session == last.session && frames.first < last.end, frames
+	}
+}
+
 func (r *pushReader) handleChunk(chunk push.Chunk) error {
 	viewer, stream := r.viewer, r.stream
 	if chunk.Track == noVideo || chunk.Track != stream.video && (chunk.Track != media.TrackAudio || !stream.audio) {
@@ -171,6 +190,7 @@ func (r *pushReader) handleChunk(chunk push.Chunk) error {
 	}
 	viewer.update(stream, func(now time.Duration) {
 		stream.hasFrameNumbers = true
+		r.numberFrames(&part, frameRange{chunk.Session, chunk.FirstFrame, chunk.FirstFrame + chunk.FrameCount})
 		if part.timing.Captured = viewer.clock.ToLocal(chunk.CaptureTime); chunk.Track == media.TrackAudio {
 			viewer.handleAudio(now, stream, &part)
 		} else {
@@ -198,7 +218,10 @@ func (r *pushReader) handlePart(message push.Part) error {
 		if err := part.readTiming(media.VideoTimescale); err != nil {
 			return err
 		}
-		viewer.update(stream, func(now time.Duration) { viewer.handleVideo(now, stream, &part) })
+		viewer.update(stream, func(now time.Duration) {
+			r.numberFrames(&part, viewer.entryFrames.find(part.Index, part.Track))
+			viewer.handleVideo(now, stream, &part)
+		})
 		return nil
 	}
 	if r.entry == nil || r.entry.Index != message.Index {
@@ -212,6 +235,7 @@ func (r *pushReader) handlePart(message push.Part) error {
 		return err
 	}
 	viewer.update(stream, func(now time.Duration) {
+		r.numberFrames(&part, viewer.entryFrames.find(part.Index, part.Track))
 		part.timing.Hold, part.isFallback = r.entry.Hold, !trackEntry.Present
 		part.timing.Captured = viewer.clock.ToLocal(r.entry.CaptureTime) + trackEntry.Start() - r.entry.Start
 		viewer.handleAudio(now, stream, &part)

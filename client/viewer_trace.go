@@ -8,6 +8,8 @@ import (
 
 // This file decides what OnPart and OnChunk receive. A copy that arrives because two of the
 // viewer's streams overlap is omitted. Any other copy is an edge's error, and is reported.
+// Frame numbers identify a copy. Positions do so for filler, for an edge that states no
+// numbers, and for audio, whose frames have the same position in a chunk and in its part.
 
 // overlapTolerance is less than half of a frame, and covers the rounding of positions.
 const overlapTolerance = 4 * time.Millisecond
@@ -35,6 +37,7 @@ func (r *recentIndexes) add(index uint64) {
 type reportedMedia struct {
 	// indexes has the complete parts.
 	indexes recentIndexes
+	frames  frameSet
 	// end follows the latest media. The chunks so far start at chunkStart, and belong to parts before nextChunkIndex.
 	end, chunkStart playout.Point
 	nextChunkIndex  uint64
@@ -64,11 +67,18 @@ func (v *Viewer) reportReceived(now time.Duration, stream *viewerStream, part *r
 		// An edge without chunks ignores the position in the request.
 		isInOrder := streamEnd.Sub(start) <= overlapTolerance || !part.isChunk && !stream.hasFrameNumbers
 		followsChunks := part.isChunk || reported.nextChunkIndex > 0 && end.Sub(reported.chunkStart) > overlapTolerance
-		if isInOrder && followsChunks && reported.end.Sub(start) > overlapTolerance {
-			if chunk.OverlapEnd = reported.end.Position; end.Sub(reported.end) <= overlapTolerance {
-				chunk.Data = nil
-			}
+		var overlapEnd playout.Point
+		switch {
+		case part.isRepeat:
+		case isInOrder && followsChunks && reported.end.Sub(start) > overlapTolerance && !part.isNumberedVideo():
+			overlapEnd = reported.end
+		case reported.nextChunkIndex > 0 || part.isChunk:
+			overlapEnd = part.findKnownEnd(reported.frames)
 		}
+		if chunk.OverlapEnd = overlapEnd.Position; overlapEnd.Position > 0 && end.Sub(overlapEnd) <= overlapTolerance {
+			chunk.Data = nil
+		}
+		reported.frames.add(part.frames)
 		if part.isChunk && reported.nextChunkIndex == 0 {
 			reported.chunkStart = start
 		}

@@ -36,7 +36,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		if part.Track < v.videoTrack || !v.buffer.HasStarted() {
 			v.videoEnd = playout.Point{}
 		}
-		v.videoTrack, v.nextVideo, v.videoChunk = part.Track, part.Index, chunkPosition{}
+		v.videoTrack, v.nextVideo, v.videoChunk, v.videoFrames = part.Track, part.Index, chunkPosition{}, nil
 		for _, other := range v.streams {
 			other.isDecoded = false
 		}
@@ -77,13 +77,14 @@ func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *rece
 	}
 	stream.isDecoded = true
 	span := part.timing
-	isNew := !part.isEnd && span.TrimBefore(v.videoEnd)
+	isNew := !part.isEnd && span.TrimBefore(selectLaterPoint(v.videoEnd, part.findKnownEnd(v.videoFrames)))
 	if isNew || !part.isEnd && stream.role == roleActive && span.EndPoint().Sub(v.videoEnd) > -maxLiveParts*ladder.PartDuration {
 		v.observeVideoArrival(now, stream, span, part.isChunk)
 	}
 	if !isNew {
 		return
 	}
+	v.videoFrames.add(part.frames)
 	if v.videoEnd, v.videoTime = span.EndPoint(), now; part.isChunk {
 		v.videoChunk = chunkPosition{part.after, part.Index}
 	} else if part.keyframe {

@@ -5,6 +5,7 @@ package scan
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
 )
 
@@ -14,6 +15,7 @@ var ErrMalformed = errors.New("malformed fMP4 data")
 // Fragment is the timing of one moof with one track run, in ticks.
 type Fragment struct {
 	DecodeTime, Duration int64
+	SampleCount          uint32
 	// CompositionOffset and Keyframe describe the first sample.
 	CompositionOffset int64
 	Keyframe          bool
@@ -82,7 +84,10 @@ func ReadTimescale(initSection []byte) (uint32, error) {
 }
 
 // ReadFragment returns the timing of a part.
-func ReadFragment(part []byte) (Fragment, error) {
+func ReadFragment(part []byte) (Fragment, error) { return ReadFragmentStart(part, math.MaxUint32) }
+
+// ReadFragmentStart returns the timing of the first maxSampleCount samples of a part.
+func ReadFragmentStart(part []byte, maxSampleCount uint32) (Fragment, error) {
 	track := findBox(part, "moof", "traf")
 
 	header := wordReader{data: findBox(track, "tfhd")}
@@ -98,7 +103,8 @@ func ReadFragment(part []byte) (Fragment, error) {
 
 	run := wordReader{data: findBox(track, "trun")}
 	flags = run.read()
-	sampleCount := run.read()
+	sampleCount := min(run.read(), maxSampleCount)
+	fragment.SampleCount = sampleCount
 	run.readIf(flags&runDataOffset != 0, 0)
 	firstFlags = run.readIf(flags&runFirstFlags != 0, firstFlags)
 	if flags&runSampleFields == 0 {

@@ -20,10 +20,10 @@ func TestReadFragment(t *testing.T) {
 		expected Fragment
 	}{
 		"default duration and flags": {
-			[]media.Frame{{DecodeTime: 1 << 40, Duration: 1024, Keyframe: true}, {Duration: 1024, Keyframe: true}}, Fragment{1 << 40, 2048, 0, true},
+			[]media.Frame{{DecodeTime: 1 << 40, Duration: 1024, Keyframe: true}, {Duration: 1024, Keyframe: true}}, Fragment{1 << 40, 2048, 2, 0, true},
 		},
 		"every sample field": {
-			[]media.Frame{{DecodeTime: 7, Duration: 3000, CompositionOffset: 6000}, {Duration: 3003, Keyframe: true}}, Fragment{7, 6003, 6000, false},
+			[]media.Frame{{DecodeTime: 7, Duration: 3000, CompositionOffset: 6000}, {Duration: 3003, Keyframe: true}}, Fragment{7, 6003, 2, 6000, false},
 		},
 	} {
 		data := fmp4.AppendFragment(nil, 1, 1, test.frames)

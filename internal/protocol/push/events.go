@@ -1,6 +1,7 @@
 package push
 
 import (
+	"math"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -42,6 +43,12 @@ func readEntry(reader *wire.Reader) Entry {
 	entry.IsHandoverDue = reader.Len() > 0 && reader.ReadUint8()&1 != 0
 	if reader.Len() > 0 {
 		entry.Session = reader.ReadUvarint()
+	}
+	for index := 0; index < len(entry.Tracks) && reader.Len() > 0; index++ {
+		track := &entry.Tracks[index]
+		if track.FrameCount = int(reader.ReadUvarint() & math.MaxInt32); track.FrameCount > 0 {
+			track.FirstFrame = reader.ReadUvarint()
+		}
 	}
 	if eventCount := uint64(len(entry.Events)); entry.NextEventSequence > eventCount {
 		for position := range eventCount {

@@ -201,7 +201,16 @@ func (s Status) AppendTo(buffer []byte) []byte {
 // AppendTo implements Message.
 func (e Entry) AppendTo(buffer []byte) []byte {
 	body := binary.AppendUvarint(e.IndexEntry.AppendTo(make([]byte, 0, 512)), e.NextEventSequence)
-	return appendFrame(buffer, TypeEntry, binary.AppendUvarint(wire.AppendBool(body, e.IsHandoverDue), e.Session))
+	body = binary.AppendUvarint(wire.AppendBool(body, e.IsHandoverDue), e.Session)
+	for _, track := range e.Tracks {
+		// Viewers get filler for a track that is not present, and a derived track has the numbers of another.
+		if e.Session == 0 || track.FrameCount == 0 || !track.Present || track.IsDerived {
+			body = append(body, 0)
+		} else {
+			body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(track.FrameCount)), track.FirstFrame)
+		}
+	}
+	return appendFrame(buffer, TypeEntry, body)
 }
 
 // AppendTo implements Message.
