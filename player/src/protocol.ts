@@ -78,6 +78,13 @@ export interface EventPage {
   next_sequence?: number;
 }
 
+/** The identity of consecutive frames of the host on one track: the numbers from first to before end. */
+export interface FrameNumbers {
+  session: number;
+  first: number;
+  end: number;
+}
+
 export interface Entry {
   index: number;
   hold: boolean;
@@ -85,7 +92,7 @@ export interface Entry {
   start: number;
   duration: number;
   captureTime: number;
-  tracks: { track: number; timescale: number; start: number; keyframe: boolean }[];
+  tracks: { track: number; timescale: number; start: number; keyframe: boolean; numbers?: FrameNumbers }[];
   /** In bit/s by track. Empty unless the entry starts a segment. */
   bitrates: Map<number, number>;
   events: TimedEvent[];
@@ -104,7 +111,7 @@ export interface Chunk {
   /** The lowest index of a part that can have the first frame. */
   index: number;
   captureTime: number;
-  session: number;
+  numbers: FrameNumbers;
   /** The value of audio_after or video_after that continues after the chunk. */
   nextPosition: string;
   data: Bytes;
@@ -200,7 +207,7 @@ function readEntry(reader: FieldReader): Entry {
   const duration = reader.readSignedVarint() / 1e6;
   const captureTime = reader.readSignedVarint() / 1e3;
   reader.readSignedVarint(); // Cut delay.
-  const tracks = reader.readList(() => {
+  const tracks: Entry["tracks"] = reader.readList(() => {
     const [track, flags, timescale, ticks] = [
       reader.readByte(),
       reader.readByte(),
@@ -225,8 +232,15 @@ function readEntry(reader: FieldReader): Entry {
   const nextSequence = reader.readOptionalVarint();
   for (const [position, event] of events.entries()) event.sequence = nextSequence && nextSequence - events.length + position;
   const isHandoverDue = reader.offset < reader.data.length && (reader.readByte() & 1) !== 0;
+  const session = reader.readOptionalVarint();
+  for (const track of tracks) {
+    const count = reader.readOptionalVarint();
+    if (count === 0) continue;
+    const first = reader.readVarint();
+    track.numbers = { session, first, end: first + count };
+  }
   return {
-    session: reader.readOptionalVarint(),
+    session,
     index,
     hold,
     endsShow,
@@ -243,10 +257,11 @@ function readEntry(reader: FieldReader): Entry {
 
 function readChunk(reader: FieldReader): Chunk {
   const [track, _flags, index, _discontinuity] = [reader.readByte(), reader.readByte(), reader.readVarint(), reader.readVarint()];
-  const [session, nextFrame] = [reader.readVarint(), reader.readVarint() + reader.readVarint()];
+  const [session, first, count] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
+  const numbers = { session, first, end: first + count };
   const end = Math.floor((reader.readSignedVarint() + reader.readSignedVarint()) / 1e3);
   const captureTime = reader.readSignedVarint() / 1e3;
-  return { track, index, captureTime, session, nextPosition: `${session}.${nextFrame}.${end}`, data: reader.readRemaining() };
+  return { track, index, captureTime, numbers, nextPosition: `${session}.${numbers.end}.${end}`, data: reader.readRemaining() };
 }
 
 function decodeMessage(type: number, body: Bytes): Message | undefined {

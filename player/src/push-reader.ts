@@ -18,6 +18,8 @@ import {
 import { EMPTY_INIT, fetchOk, NO_TRANSFER, StatusError, type Stream, type StreamSink } from "./stream.js";
 import { fetchOverWebSocket, offersWebSocket } from "./websocket.js";
 
+/** The entries of 6 s, by which video trails them at most. */
+const MAX_RECENT_ENTRIES = 32;
 const NO_FRAMES = { start: 0, end: 0, keyframe: false, offset: 0, frames: [] };
 
 function formatQuery({ hasAudio, video, maxVideo, isWhole, start }: Stream): string {
@@ -56,6 +58,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
   let entry: Entry | undefined;
   /** The first entry of each session. Video can trail the entries, and precede the first of them. */
   const sessionStarts: Entry[] = [];
+  const recentEntries: Entry[] = [];
 
   const handleEntry = (received: Entry) => {
     const { index, hold, start, duration, captureTime, tracks, bitrates } = received;
@@ -71,22 +74,34 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
 
   const handlePart = ({ track, index, data }: Extract<Message, { type: "part" }>) => {
     const transfer = meter.finish(data.length);
+    const listed = data.length > 0 ? recentEntries.findLast((recent) => recent.index === index) : undefined;
+    const numbers = listed?.tracks.find((candidate) => candidate.track === track)?.numbers;
     if (track !== TRACK_AUDIO) {
       const timing = data.length > 0 ? readTiming(data, VIDEO_TIMESCALE) : NO_FRAMES;
       const session = sessionStarts.findLast((start) => start.index <= index)?.session ?? 0;
-      sink.onVideo({ ...timing, track, index, session, data, init: inits.video }, data.length > 0 ? transfer : NO_TRANSFER);
+      sink.onVideo(
+        { ...timing, track, index, session, numbers, data, init: inits.video },
+        data.length > 0 ? transfer : NO_TRANSFER,
+      );
       return;
     }
     const audio = entry?.tracks.find((candidate) => candidate.track === TRACK_AUDIO);
     if (!audio || entry?.index !== index) throw new Error(`audio part ${index} does not follow its entry`);
     const captureTime = entry.captureTime + audio.start - entry.start;
-    const part = { track, index, data, init: inits.audio, captureTime, hold: entry.hold };
+    const part = { track, index, numbers, data, init: inits.audio, captureTime, hold: entry.hold };
     if (data.length > 0) sink.onAudio({ ...readTiming(data, audio.timescale), ...part }, transfer);
     else sink.onAudio({ ...NO_FRAMES, start: audio.start, end: audio.start, ...part });
   };
 
-  const handleChunk = ({ track, index, data, captureTime, session, nextPosition }: Chunk) => {
-    const [transfer, span] = [meter.finish(data.length), { track, index, data, chunk: { captureTime, nextPosition } }];
+  const handleChunk = ({ track, index, data, captureTime, numbers, nextPosition }: Chunk) => {
+    const [transfer, { session }] = [meter.finish(data.length), numbers];
+    const span = {
+      track,
+      index,
+      data,
+      numbers: numbers.end > numbers.first ? numbers : undefined,
+      chunk: { captureTime, nextPosition },
+    };
     if (track !== TRACK_AUDIO) {
       sink.onVideo({ ...readTiming(data, VIDEO_TIMESCALE), ...span, session, init: inits.video }, transfer);
       return;
@@ -102,6 +117,7 @@ export async function readPush(stream: Stream, sink: StreamSink, cmcdQuery: stri
         return sink.onState(message);
       case "entry":
         entry = message.entry;
+        if (recentEntries.push(entry) > MAX_RECENT_ENTRIES) recentEntries.shift();
         if (entry.session && entry.session !== sessionStarts.at(-1)?.session) sessionStarts.push(entry);
         return stream.hasAudio && handleEntry(entry);
       case "init":

@@ -1,6 +1,6 @@
 // The unit of playout: consecutive frames of one track, from a part or from a chunk. Times are in ms.
 import { encodeFragment, type Init, readSamples, readTimescale, readTiming, type Timing } from "./fmp4.js";
-import type { Bytes } from "./protocol.js";
+import type { Bytes, FrameNumbers } from "./protocol.js";
 
 /** Rounding error between timelines in different timescales. */
 export const TOLERANCE = 1;
@@ -14,6 +14,8 @@ export interface Span extends Timing {
   data: Bytes;
   /** The host's session for video over push. It is absent or 0 if unknown. */
   session?: number;
+  /** Absent if the edge has not stated them. Filler has none, so audio may have more frames than numbers. */
+  numbers?: FrameNumbers | undefined;
   /** Set only for a chunk. */
   chunk?: {
     captureTime: number;
@@ -38,6 +40,22 @@ export function sliceFrames<Kind extends Span>(span: Kind, from: number, to = sp
   const sliceStart = samples.slice(0, from).reduce((time, { duration }) => time + duration, start);
   const data = encodeFragment(sliceStart, samples.slice(from, to));
   return { ...span, ...readTiming(data, readTimescale(span.init.data)), data };
+}
+
+/** Returns how many frames at the start of span are not after those of last, or undefined if the numbers cannot tell. */
+export function countKnownFrames({ numbers, frames }: Span, last: FrameNumbers | undefined): number | undefined {
+  if (!numbers || numbers.session !== last?.session) return undefined;
+  // Any filler is taken to precede the host's frames, as it does where a track resumes.
+  return last.end <= numbers.first ? 0 : frames.length - Math.max(numbers.end - last.end, 0);
+}
+
+/**
+ * Returns the position up to which a viewer has the frames of span, if its audio reaches end and the frames of last.
+ * A new origin can list known frames again at later positions.
+ */
+export function findKnownAudioEnd(span: AudioSpan, end: number, last: FrameNumbers | undefined): number {
+  const count = span.start < end - TOLERANCE ? 0 : countKnownFrames(span, last);
+  return count ? span.start + ((span.end - span.start) * count) / span.frames.length : end;
 }
 
 /** Returns the frames of span that lie mostly after position, or undefined if it has none. */

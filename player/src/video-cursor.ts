@@ -1,7 +1,8 @@
 // Merges the video of overlapping streams into one decodable sequence, in which each frame occurs once. Times are in ms.
 import type { FrameTime } from "./fmp4.js";
 import { PART_DURATION } from "./planner.js";
-import { type Span, sliceFrames, TOLERANCE } from "./span.js";
+import type { FrameNumbers } from "./protocol.js";
+import { countKnownFrames, type Span, sliceFrames, TOLERANCE } from "./span.js";
 import type { Stream } from "./stream.js";
 import type { VideoSpan } from "./video-queue.js";
 
@@ -19,6 +20,8 @@ export class VideoCursor {
   #lastStream: Stream | undefined;
   /** The host's session of the last frame, or 0 if it is unknown. */
   #session = 0;
+  /** The numbers of the last frames of track that had any. */
+  #numbers: FrameNumbers | undefined;
   #end = -Infinity;
   #ordinal = 0;
   /** B-frames delay the display of all video by the keyframe's composition offset. */
@@ -52,9 +55,12 @@ export class VideoCursor {
   advance(stream: Stream, span: Span, startsTrack: boolean): VideoSpan | undefined {
     // A gap does not revoke the chunks of its indexes, and the edge continues those only if no frame is missing.
     if (span.chunk && !span.keyframe) stream.hasVideoGap = false;
-    const overlapCount = startsTrack ? 0 : this.#countKnownFrames(span);
-    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && this.#startsSession(stream, span, overlapCount));
-    const knownCount = restarts ? 0 : overlapCount;
+    if (startsTrack) this.#numbers = undefined;
+    const numberedCount = span.track === this.track ? countKnownFrames(span, this.#numbers) : undefined;
+    const overlapCount = startsTrack || numberedCount ? 0 : this.#countOverlappingFrames(span);
+    const startsOver = () => numberedCount === 0 || this.#startsSession(stream, span, overlapCount);
+    const restarts = startsTrack || (overlapCount > 0 && span.keyframe && startsOver());
+    const knownCount = restarts ? 0 : (numberedCount ?? overlapCount);
     const isDecodable = startsTrack || this.#isConnected(stream) || (span.keyframe && span.track === this.track);
     const isContinuation = !restarts && (knownCount > 0 || this.#isConnected(stream));
     const isNew = isDecodable && knownCount < span.frames.length;
@@ -66,7 +72,7 @@ export class VideoCursor {
     stream.hasVideoGap &&= span.frames.length === 0;
     if (this.#isConnected(stream)) this.nextIndex = Math.max(this.nextIndex, span.chunk ? span.index : span.index + 1);
     if (!isNew) return undefined;
-    [this.#lastStream, this.#session] = [stream, span.session ?? 0];
+    [this.#lastStream, this.#session, this.#numbers] = [stream, span.session ?? 0, span.numbers ?? this.#numbers];
     if (span.chunk)
       [this.nextPosition, this.captureEnd] = [span.chunk.nextPosition, span.chunk.captureTime + span.end - span.start];
     const frames = sliceFrames(span, knownCount);
@@ -84,8 +90,8 @@ export class VideoCursor {
     return overlapCount < span.frames.length && this.#findLastFrame(span) < 0;
   }
 
-  /** Returns the number of frames at the start of span that are not after the last frame. */
-  #countKnownFrames(span: Span): number {
+  /** Returns the number of frames at the start of span that are not after the last frame on the timeline. */
+  #countOverlappingFrames(span: Span): number {
     if (!this.#lastFrame || span.track !== this.track) return 0;
     if (span.session && span.session < this.#session) return span.frames.length;
     const position = this.#findLastFrame(span);
