@@ -13,8 +13,8 @@ import (
 
 const (
 	methodSaveFrames = "ingest.SaveFrames"
-	// maxRestoredBytes limits the frames in one call of methodSaveFrames.
-	maxRestoredBytes = 4 << 20
+	// maxRestoredBytes limits the frames in one call of methodSaveFrames, so that it ends within originCallTimeout at 0.2 Mbit/s.
+	maxRestoredBytes = 128 << 10
 )
 
 // ListStreamedTracks implements timeline.Streamer.
@@ -69,26 +69,46 @@ func (s *Service) saveFrames(ctx context.Context, chunks []*media.SourceChunk) (
 	if err != nil || states == nil || len(*states) != len(chunks) {
 		return nil
 	}
-	var missing media.BacklogRecord
-	size := 0
+	var missing []media.BacklogRun
 	for index, chunk := range chunks {
 		if state := (*states)[index]; state == timeline.FramesSettled {
 			settled = append(settled, chunk)
-		} else if state == timeline.FramesMissing && size < maxRestoredBytes {
+		} else if state == timeline.FramesMissing {
 			if run, err := chunk.RestoreRun(); err == nil {
-				missing.Runs, size = append(missing.Runs, run), size+len(chunk.Payload)
+				missing = append(missing, run)
 			} else {
 				s.env.Logger.Error("dropping a malformed chunk that no saved part has", "channel", request.Channel, "error", err)
 				settled = append(settled, chunk)
 			}
 		}
 	}
-	if len(missing.Runs) > 0 {
-		request.Ranges, request.Record = nil, missing.Encode()
-		_, _, err = callOrigin[saveFramesRequest, []timeline.FrameState](ctx, s.env, request.Channel, methodSaveFrames, request)
-		s.env.Logger.Info("passed streamed frames that no saved part has to the origin", "channel", request.Channel, "chunk_count", len(missing.Runs), "error", err)
+	for _, record := range splitIntoRecords(missing) {
+		request.Ranges, request.Record = nil, record.Encode()
+		if states, _, err = callOrigin[saveFramesRequest, []timeline.FrameState](ctx, s.env, request.Channel, methodSaveFrames, request); states == nil {
+			break
+		}
+	}
+	if len(missing) > 0 {
+		s.env.Logger.Info("passed streamed frames that no saved part has to the origin", "channel", request.Channel, "chunk_count", len(missing), "error", err)
 	}
 	return settled
+}
+
+// splitIntoRecords returns runs in order. A record exceeds maxRestoredBytes only if it has a single run.
+func splitIntoRecords(runs []media.BacklogRun) (records []*media.BacklogRecord) {
+	recordSize := 0
+	for _, run := range runs {
+		size := 0
+		for _, frame := range run.Frames {
+			size += len(frame.Data)
+		}
+		if recordSize += size; len(records) == 0 || recordSize > maxRestoredBytes {
+			records, recordSize = append(records, &media.BacklogRecord{}), size
+		}
+		last := records[len(records)-1]
+		last.Runs = append(last.Runs, run)
+	}
+	return records
 }
 
 // isDeletedGeneration reports whether generation belongs to a channel that has been deleted, also if record is of a later one with its ID.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"testing"
@@ -180,4 +181,19 @@ func TestEntriesAnnounceAGracefulHandover(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, announcedDuration, 1600*time.Millisecond)
 	require.False(t, entries[0].IsHandoverDue || entries[len(entries)-1].IsHandoverDue)
+}
+
+func TestOverdueFramesAreSentInCallsThatASlowLinkCompletes(t *testing.T) {
+	const linkBytesPerSecond = 200_000 / 8
+	var runs, sent []media.BacklogRun
+	for number := range uint64(240) {
+		runs = append(runs, media.BacklogRun{Frames: []media.SourceFrame{{Number: number, Data: make([]byte, 100+number*number)}}})
+	}
+	for _, record := range splitIntoRecords(runs) {
+		request, err := json.Marshal(saveFramesRequest{Record: record.Encode()})
+		require.NoError(t, err)
+		require.Less(t, time.Duration(len(request))*time.Second/linkBytesPerSecond, originCallTimeout)
+		sent = append(sent, record.Runs...)
+	}
+	require.Equal(t, runs, sent)
 }
