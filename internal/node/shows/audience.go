@@ -43,14 +43,16 @@ type audienceRequest struct {
 
 // AudienceRelay collects samples and passes them on. A sample whose call fails is dropped, since it may have been counted.
 type AudienceRelay struct {
-	env *service.Environment
+	env *environment
 
 	mutex   sync.Mutex // guards pending
 	pending sampleBatch
 }
 
 // NewAudienceRelay returns the relay of an edge node.
-func NewAudienceRelay(env *service.Environment) *AudienceRelay { return &AudienceRelay{env: env} }
+func NewAudienceRelay(env *service.Environment) *AudienceRelay {
+	return &AudienceRelay{env: newEnvironment(env)}
+}
 
 // Add adds what the node has measured of channel in a Unix second.
 func (r *AudienceRelay) Add(channel string, second int64, sample *catalog.Sample) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
@@ -24,15 +23,15 @@ import (
 // callTimeout bounds the wait for all replicas of a channel.
 const callTimeout = 20 * time.Second
 
-func call(ctx context.Context, env *service.Environment, name, method string, request any) ([]byte, error) {
+func call(ctx context.Context, env *environment, name, method string, request any) ([]byte, error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	return transport.CallBytes(ctx, env.Transport, name, method, body)
+	return env.Transport.callBytes(ctx, name, method, body)
 }
 
-func callJSON[Response any](ctx context.Context, env *service.Environment, name, method string, request any) (response Response, _ error) {
+func callJSON[Response any](ctx context.Context, env *environment, name, method string, request any) (response Response, _ error) {
 	body, err := call(ctx, env, name, method, request)
 	if err != nil {
 		return response, err
@@ -41,7 +40,7 @@ func callJSON[Response any](ctx context.Context, env *service.Environment, name,
 }
 
 // callReplicas returns the first answer of the replicas of record. It asks the cataloger first, so that one cache serves every caller.
-func callReplicas(ctx context.Context, env *service.Environment, record *cluster.Channel, method string, request any) ([]byte, error) {
+func callReplicas(ctx context.Context, env *environment, record *cluster.Channel, method string, request any) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var firstErr error
@@ -58,7 +57,7 @@ func callReplicas(ctx context.Context, env *service.Environment, record *cluster
 
 // List returns every show of record that was saved before the call, newest first. It works on a node of any role that serves the API.
 func List(ctx context.Context, env *service.Environment, record *cluster.Channel) (summaries []Summary, _ error) {
-	response, err := callReplicas(ctx, env, record, methodList, newChannelKey(record))
+	response, err := callReplicas(ctx, newEnvironment(env), record, methodList, newChannelKey(record))
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +109,7 @@ func ReadFile(ctx context.Context, env *service.Environment, record *cluster.Cha
 	if name == ThumbnailName {
 		method = methodReadThumbnail
 	}
-	response, err := callReplicas(ctx, env, record, method, fileRequest{newChannelKey(record), showID, name})
+	response, err := callReplicas(ctx, newEnvironment(env), record, method, fileRequest{newChannelKey(record), showID, name})
 	if err != nil {
 		return File{}, err
 	}
@@ -119,7 +118,7 @@ func ReadFile(ctx context.Context, env *service.Environment, record *cluster.Cha
 
 // ArchiveReader is the recording.Store of one export of a channel: the replicas, and the archive for what has expired there.
 type ArchiveReader struct {
-	env    *service.Environment
+	env    *environment
 	record *cluster.Channel
 	log    recording.Store
 	// archivedEnd follows the last entry that a scan has taken from the archive.
@@ -128,7 +127,7 @@ type ArchiveReader struct {
 
 // NewArchiveReader returns an ArchiveReader for the channel of record, whose replicas log reads.
 func NewArchiveReader(env *service.Environment, record *cluster.Channel, log recording.Store) *ArchiveReader {
-	return &ArchiveReader{env: env, record: record, log: log}
+	return &ArchiveReader{env: newEnvironment(env), record: record, log: log}
 }
 
 // ReadPart implements recording.Store.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
@@ -50,7 +49,7 @@ var slotErrors = []error{nil, replica.ErrUnsaved, replica.ErrRemoved, replica.Er
 
 // serve sets a handler whose request is JSON.
 func serve[Request any](s *Service, method string, handler func(context.Context, Request) ([]byte, error)) {
-	transport.ServeBytes(s.env.Transport, method, func(ctx context.Context, _ string, body []byte) ([]byte, error) {
+	s.env.Transport.serveBytes(method, func(ctx context.Context, _ string, body []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil {
 			return nil, fmt.Errorf("decode the request of %s: %w", method, err)

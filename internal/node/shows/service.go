@@ -61,12 +61,8 @@ type Log interface {
 
 // Service runs on a regional node.
 type Service struct {
-	env    *service.Environment
-	log    Log
-	reader *replica.Reader
-	// archive is nil if the node has none.
-	archive  archive.Store
-	poster   *webhook.Poster
+	dependencies
+	env      *environment
 	metrics  *metrics
 	cache    *bytecache.Cache[any]
 	audience *AudienceRelay
@@ -113,21 +109,27 @@ func (s semaphore) run(ctx context.Context, work func() error) error {
 }
 
 // New loads the node's catalogs. Call it before log runs.
-func New(env *service.Environment, log Log) (*Service, error) {
+func New(env *service.Environment, log Log) (_ *Service, err error) {
+	used := dependencies{log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), runPeriodically: periodic.Run}
+	if env.Config.Archive != "" {
+		if used.archive, err = archive.Open(env.Config.Archive); err != nil {
+			return nil, err
+		}
+	}
+	return newService(newEnvironment(env), used)
+}
+
+func newService(env *environment, used dependencies) (*Service, error) {
 	s := &Service{
-		env: env, log: log, reader: replica.NewReader(env), poster: webhook.NewPoster(env), cache: bytecache.New[any](cacheBytes),
+		dependencies: used, env: env, cache: bytecache.New[any](cacheBytes),
 		channels: map[channelKey]*channel{}, latestChannels: map[string]*channel{},
 		steps: make(semaphore, maxSteps), uploads: make(semaphore, maxUploads), replays: make(semaphore, maxReplays),
 		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(threads.GetLimit()/4, 1)), fileWrites: make(semaphore, maxFileWrites),
 		spareBuffers: make(chan []byte, maxSpareBuffers), warnings: rate.Sometimes{Interval: 30 * time.Second},
 	}
 	s.metrics, s.audience = newMetrics(s), &AudienceRelay{env: env}
-	if env.Config.Archive != "" {
-		var err error
-		if s.archive, err = archive.Open(env.Config.Archive); err != nil {
-			return nil, err
-		}
-		log.SetExpiryHold(s.getExpiryHold)
+	if s.archive != nil {
+		s.log.SetExpiryHold(s.getExpiryHold)
 	}
 	if err := os.MkdirAll(s.getDirectory(), 0o700); err != nil {
 		return nil, fmt.Errorf("create the directory of the show catalogs: %w", err)
@@ -138,7 +140,7 @@ func New(env *service.Environment, log Log) (*Service, error) {
 	s.isSynced.Store(s.hasSyncedMark())
 	s.serveCalls()
 	env.Ready("shows", s.checkReady)
-	log.Observe(entryObserver{s})
+	s.log.Observe(entryObserver{s})
 	return s, nil
 }
 
@@ -150,10 +152,10 @@ func (s *Service) now() time.Time { return s.env.Transport.Now() }
 func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
-	tasks.Go(func() { periodic.Run(ctx, stepInterval, func() { s.forwardAudience(ctx) }) })
+	tasks.Go(func() { s.runPeriodically(ctx, stepInterval, func() { s.forwardAudience(ctx) }) })
 	tasks.Go(func() { s.discoverChannels(ctx) })
 	phase := 0
-	periodic.Run(ctx, stepInterval/phaseCount, func() {
+	s.runPeriodically(ctx, stepInterval/phaseCount, func() {
 		if phase = (phase + 1) % phaseCount; phase == 0 {
 			s.cache.RemoveExpired()
 		}
@@ -234,7 +236,7 @@ func (s *Service) build(ctx context.Context, work func() error) error {
 }
 
 // orderReplicas returns replicas with the silent ones last, so the first is the cataloger.
-func orderReplicas(env *service.Environment, replicas []string) []string {
+func orderReplicas(env *environment, replicas []string) []string {
 	var heard, silent []string
 	for _, name := range replicas {
 		if name != env.Self.Name && env.Transport.Peer(name).Silent {
