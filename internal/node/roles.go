@@ -107,7 +107,7 @@ func (n *node) addRegionalServices() error {
 	plans.AddSource(replicas.FillReport)
 	n.admin.describeWork = func() health.Work {
 		work := hosts.DescribeWork()
-		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions()
+		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions() + catalogs.CountPendingDeletions()
 		return work
 	}
 	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run, catalogs.Run), sources...)

@@ -155,13 +155,18 @@ func (l recordList) unpack() (channels []*Channel) {
 }
 
 // Channels is ListChannels for a caller that keeps few records. It unpacks one at a time.
-func (d *Directory) Channels() iter.Seq[*Channel] {
+func (d *Directory) Channels() iter.Seq[*Channel] { return d.iterateRecords(false) }
+
+// Tombstones is Channels for the deleted ones.
+func (d *Directory) Tombstones() iter.Seq[*Channel] { return d.iterateRecords(true) }
+
+func (d *Directory) iterateRecords(isDeleted bool) iter.Seq[*Channel] {
 	return func(yield func(*Channel) bool) {
 		d.mutex.RLock()
 		list, _ := d.changeLog.listAfter(0, "", math.MaxInt)
 		d.mutex.RUnlock()
 		for _, record := range list.records {
-			if !record.isDeleted() && !yield(record.unpack(list.names)) {
+			if record.isDeleted() == isDeleted && !yield(record.unpack(list.names)) {
 				return
 			}
 		}

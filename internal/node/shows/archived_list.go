@@ -3,10 +3,12 @@ package shows
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
+	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
 
@@ -16,32 +18,71 @@ func (c *channel) formatListName() string {
 	return fmt.Sprintf("shows.%d.v1.json", c.key.FirstGeneration)
 }
 
-// mergeArchivedList adds the shows that only the archive's list has to the catalog.
-func (c *channel) mergeArchivedList(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	s, list := c.service, catalog.New(c.key.FirstGeneration)
-	content, err := s.archive.Get(ctx, formatArchiveName(c.key.ID, "", c.formatListName()))
-	if err == nil {
-		list, err = decodeCatalog(content)
+// fetchArchivedList returns an empty list if the archive has none.
+func (c *channel) fetchArchivedList(ctx context.Context) (*catalog.Catalog, error) {
+	content, err := c.fetchFile(ctx, "", c.formatListName())
+	if err != nil {
+		return nil, fmt.Errorf("read the archive's list of shows: %w", err)
+	} else if content == nil {
+		return catalog.New(c.key.FirstGeneration), nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read the archive's list of shows: %w", err)
+	return decodeCatalog(content)
+}
+
+// recoverAfterRestore gives a new or restored catalog what only the archive has: the complete shows, and the ends of the others.
+func (c *channel) recoverAfterRestore(ctx context.Context) error {
+	s, record := c.service, c.getRecord()
+	clusterID := s.env.Directory.Members().ClusterID
+	var isRecovered bool
+	if c.update(func() { isRecovered = c.catalog.HasArchivedShows && c.catalog.ClusterID == clusterID }); isRecovered || s.archive == nil || record.Deleted {
+		return nil
+	}
+	list, err := c.fetchArchivedList(ctx)
+	if err != nil {
+		return err
+	}
+	// The archive's shows must not make the catalog skip entries that the log still has.
+	if err := c.confirmLogEnd(ctx); err != nil {
+		return err
+	}
+	var openShowIDs []string
+	c.update(func() {
+		c.addListedShows(record, list)
+		for _, show := range c.catalog.Shows {
+			if show.Timeline != nil && c.precedesRestore(show) {
+				openShowIDs = append(openShowIDs, show.ID)
+			}
+		}
+	})
+	for _, showID := range openShowIDs {
+		if err := c.updates.run(ctx, func() error { return c.recoverShow(ctx, showID) }); err != nil {
+			return err
+		}
 	}
 	c.update(func() {
-		c.hasChanged = c.catalog.AddArchived(list.Shows) || c.hasChanged
-		c.catalog.ClusterID = s.env.Directory.Members().ClusterID
+		c.catalog.HasArchivedShows, c.catalog.ClusterID, c.hasChanged = true, clusterID, c.hasChanged || len(c.catalog.Shows) > 0
 	})
 	return nil
 }
 
-// recoverAfterRestore gives the catalog the shows that were archived after the backup, or whose catalog was not in it.
-func (c *channel) recoverAfterRestore(ctx context.Context) error {
-	var isRecovered bool
-	if c.update(func() { isRecovered = c.catalog.ClusterID == c.service.env.Directory.Members().ClusterID }); isRecovered || c.service.archive == nil {
-		return nil
-	}
-	return c.mergeArchivedList(ctx)
+func (c *channel) addListedShows(record *cluster.Channel, list *catalog.Catalog) {
+	c.hasChanged = c.catalog.AddArchived(slices.DeleteFunc(list.Shows, func(show *catalog.Show) bool { return !c.isOwnShow(record, show) })) || c.hasChanged
+}
+
+// precedesRestore reports whether show has started before the last restore, whose time in Unix microseconds is the cluster's ID.
+func (c *channel) precedesRestore(show *catalog.Show) bool {
+	return show.Start.Before(time.UnixMicro(int64(c.service.env.Directory.Members().ClusterID)))
+}
+
+// hasWholeHistory reports whether the catalog has had every entry of the channel, so that the archive can add nothing to it.
+func (c *channel) hasWholeHistory() (isWhole bool) {
+	record := c.getRecord()
+	oldest := append(slices.Clip(record.EarlierSets), record.ReplicaSet)[0]
+	c.update(func() {
+		shows := c.catalog.Shows
+		isWhole = len(shows) > 0 && shows[0].First == media.FirstIndex(c.key.FirstGeneration) && !c.precedesRestore(shows[0])
+	})
+	return isWhole || oldest.Generation == c.key.FirstGeneration && oldest.CreatedAt.After(c.service.startedAt)
 }
 
 // putArchivedList writes the list, in which the show called completedID is now complete.
@@ -50,17 +91,17 @@ func (c *channel) putArchivedList(ctx context.Context, completedID string) error
 	if err != nil {
 		return err
 	}
-	if err := c.mergeArchivedList(ctx); err != nil {
+	list, err := c.fetchArchivedList(ctx)
+	if err != nil {
 		return err
 	}
 	var content []byte
 	c.update(func() {
-		list := catalog.New(c.key.FirstGeneration)
 		for _, show := range c.catalog.Shows {
 			if show.ID == completedID || show.ArchivedRevision > 0 {
 				summary := *show
-				summary.Timeline, summary.ArchivedRevision, summary.NotifiedRevision = nil, show.Revision, show.Revision
-				list.Shows = append(list.Shows, &summary)
+				summary.Timeline, summary.ArchivedRevision, summary.NotifiedRevision, summary.VerificationCount = nil, show.Revision, show.Revision, 0
+				list.PutListed(&summary)
 			}
 		}
 		content, err = json.Marshal(list)

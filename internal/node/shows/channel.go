@@ -34,6 +34,8 @@ type channel struct {
 	// hold is nil if the archive has everything.
 	hold                    atomic.Pointer[expiryHold]
 	isStepping, isUploading atomic.Bool
+	// knownRecord is nil until the directory, the disk or a peer has had one.
+	knownRecord atomic.Pointer[knownRecord]
 	// dormantUntil is in Unix nanoseconds, and wokenAt the last time that something may have caused work.
 	dormantUntil, wokenAt atomic.Int64
 	// updates has one holder, who reads the log or exchanges copies.
@@ -56,6 +58,7 @@ type channel struct {
 	// confirmedAt is the start of the latest advance that has confirmed the log's end.
 	confirmedAt time.Time
 	cataloger   string
+	takeover
 	// wasCutOff is true if this node heard no other replica at the last step, so that one of them may have taken over.
 	wasCutOff bool
 	// needsExchange is true if another replica may have a later copy. replicas is that of the last step.
@@ -65,6 +68,8 @@ type channel struct {
 	isPeerBehind bool
 	// hasChanged is true if catalog differs from the last checkpoint, and isUrgent if that must not wait.
 	hasChanged, isUrgent bool
+	// needsSave is true if the file lacks knownRecord or a peer's copy.
+	needsSave bool
 	// hasNewAudience is true if the other replicas lack figures of the latest show.
 	hasNewAudience bool
 	// confirmations has the responses to the last checkpoint.
@@ -84,6 +89,7 @@ func newChannel(s *Service, key channelKey, phase int) *channel {
 		catalog: catalog.New(key.FirstGeneration), viewerCounts: map[int64]int{}, audience: AudienceRelay{env: s.env},
 	}
 	c.catalog.IsPartial, c.saved = true, savedState{position: c.catalog.Position, savedAt: time.Now()}
+	c.getRecord() // This sets knownRecord.
 	if !s.hasListedChannels.Load() {
 		c.hold.Store(&expiryHold{since: time.Now()})
 	}
@@ -93,19 +99,6 @@ func newChannel(s *Service, key channelKey, phase int) *channel {
 func (c *channel) wake() {
 	c.wokenAt.Store(time.Now().UnixNano())
 	c.dormantUntil.Store(0)
-}
-
-// getRecord returns the channel's record. That of a deleted channel has only its last replicas, and its deletion as EndedAt.
-func (c *channel) getRecord() *cluster.Channel {
-	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
-	if !record.Deleted && record.Revision > 0 && newChannelKey(&record) == c.key {
-		return &record
-	}
-	tombstone := &cluster.Channel{ID: c.key.ID, Deleted: true}
-	if deletion := record.LastDeletion; deletion != nil && deletion.Generation >= c.key.FirstGeneration {
-		tombstone.Generation, tombstone.Replicas, tombstone.EndedAt = deletion.Generation, deletion.Replicas, deletion.Time
-	}
-	return tombstone
 }
 
 // startStep starts the work that is due. It does not block.
@@ -125,40 +118,50 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateHold(isListed, hasEntriesFrom(c.saved.position.NextIndex))
-	if isListed && (!record.Deleted || c.hold.Load() != nil) {
+	if isListed && (!record.Deleted || c.isPending()) {
 		c.listedAt = time.Now()
-	} else if time.Since(c.listedAt) > unlistedLifetime {
+	} else if time.Since(c.listedAt) > unlistedLifetime && (!isListed || !s.hasDeletedEntries(record)) {
 		s.removeChannel(c)
 	}
 	if !isListed || record.Deleted && s.archive == nil {
 		c.becomeDormant()
 		return
 	}
+	if known := c.knownRecord.Load(); known != c.saved.record && c.hasCopy && s.archive != nil && c.isPending() {
+		c.needsSave = true
+	}
 	if c.replicas != nil && !slices.Equal(c.replicas, record.Replicas) {
 		c.needsExchange = true
 	}
 	c.replicas = record.Replicas
-	isActive, isUnfinished := hasEntriesFrom(c.catalog.NextIndex), c.isUnfinished()
+	isActive, isUnfinished := hasEntriesFrom(c.catalog.NextIndex), c.isUnfinished() || c.needsVerification()
 	needsMaintenance := c.saved.openShowCount > 0 && time.Since(c.steppedAt) > maintenanceInterval
-	if !isActive && !isUnfinished && !c.needsExchange && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
+	if !isActive && !isUnfinished && !c.needsExchange && !c.needsSave && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
+		c.updateTakeover(false)
 		c.becomeDormant()
 		return
 	}
 	// Asking for a peer's state speeds up its heartbeats, so an idle channel does not.
-	cataloger := orderReplicas(s.env, record.Replicas)[0]
-	isCutOff := cataloger == s.env.Self.Name && !c.isCataloger()
+	ordered := orderReplicas(s.env, record.Replicas)
+	cataloger := ordered[0]
+	isCutOff := cataloger == s.env.Self.Name && len(ordered) > 1 && s.env.Transport.Peer(ordered[1]).Silent
 	if cataloger != c.cataloger || c.wasCutOff && !isCutOff {
 		c.exchangedAt = time.Time{}
 	}
 	c.cataloger, c.wasCutOff = cataloger, isCutOff
-	isCataloger := c.cataloger == s.env.Self.Name
-	if !isCataloger {
+	c.updateTakeover(isActive || isUnfinished || c.isAssisting && c.hasChanged)
+	isCataloger := c.isWorking()
+	if !isCataloger && c.isPeerBehind {
+		// The replica that has returned may lack what this one has cataloged.
+		c.needsExchange, c.isPeerBehind = true, false
+	}
+	if c.cataloger != s.env.Self.Name {
 		s.audience.addBatch(c.audience.takeBatch())
 	}
-	if !isCataloger && !isActive && !isUnfinished && !c.needsExchange {
+	if !isCataloger && !isActive && !isUnfinished && !c.needsExchange && !c.needsSave {
 		c.becomeDormant()
 	}
-	if !isCataloger && !c.needsExchange || time.Now().Before(c.retryAt) || c.isStepping.Swap(true) {
+	if !isCataloger && !c.needsExchange && !c.needsSave || time.Now().Before(c.retryAt) || c.isStepping.Swap(true) {
 		return
 	}
 	if time.Since(c.steppedAt) > 4*stepInterval && (isActive || isUnfinished) {
@@ -168,10 +171,14 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	c.steppedAt = time.Now()
 	tasks.Go(func() {
 		defer c.isStepping.Store(false)
-		if err := s.steps.run(ctx, func() error { return c.step(ctx, isCataloger) }); err != nil && ctx.Err() == nil {
+		var hasAdvanced bool
+		err := s.steps.run(ctx, func() (err error) { hasAdvanced, err = c.step(ctx, isCataloger); return err })
+		if err != nil && ctx.Err() == nil {
 			s.env.Logger.Debug("cannot update the show catalog", "channel", c.key.ID, "error", err)
 			c.update(func() { c.retryAt = time.Now().Add(retryInterval) })
-		} else if isCataloger && s.archive != nil && ctx.Err() == nil && !c.isUploading.Swap(true) {
+		}
+		// A failed checkpoint does not keep the media from the archive.
+		if hasAdvanced && s.archive != nil && ctx.Err() == nil && !c.isUploading.Swap(true) {
 			tasks.Go(func() {
 				defer c.isUploading.Store(false)
 				c.upload(ctx)
@@ -212,6 +219,15 @@ func (c *channel) isUnfinished() bool {
 	return false
 }
 
+// isPending reports whether the archive or the webhook still needs this node's copy of the channel.
+func (c *channel) isPending() bool {
+	return c.hold.Load() != nil || c.service.archive != nil && c.isUnfinished()
+}
+
+func (c *channel) needsVerification() bool {
+	return c.service.archive != nil && slices.ContainsFunc(c.catalog.Shows, (*catalog.Show).NeedsVerification)
+}
+
 func (c *channel) updateHold(isListed, hasUnsavedEntries bool) {
 	hold := &expiryHold{from: c.saved.unarchivedTime, since: time.Now()}
 	if c.service.archive == nil || !isListed || hold.from.IsZero() && !hasUnsavedEntries {
@@ -231,16 +247,20 @@ func (c *channel) updateHold(isListed, hasUnsavedEntries bool) {
 	c.hold.Store(hold)
 }
 
-func (c *channel) step(ctx context.Context, isCataloger bool) error {
+func (c *channel) step(ctx context.Context, isCataloger bool) (hasAdvanced bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	var needsSave bool
+	if c.update(func() { needsSave = c.needsSave }); needsSave {
+		_, err = c.save(ctx)
+	}
 	if !isCataloger {
-		return c.updates.run(ctx, func() error { return c.exchangeCopies(ctx, false) })
+		return false, errors.Join(err, c.updates.run(ctx, func() error { return c.exchangeCopies(ctx, false) }))
 	}
 	if err := c.advance(ctx, false); err != nil {
-		return err
+		return false, err
 	}
-	return c.checkpoint(ctx)
+	return true, errors.Join(err, c.checkpoint(ctx))
 }
 
 // advance adds the log's new entries to the catalog. With confirms, it has every entry that was saved before the call.
@@ -269,12 +289,19 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		}
 		c.update(func() {
 			show := c.catalog.GetLatest()
-			isOverdue = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > s.env.Config.ReconnectWindow+endGracePeriod
+			window := s.env.Config.ReconnectWindow + endGracePeriod
+			// No host could return during the outage that has closed the generation, so the window starts again after it.
+			isOverdue = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > window && s.now().Sub(s.startedAt) > window && (!status.IsClosed || status.SealAge > window)
 		})
 		isBehind := status.Last != nil && status.Last.Index >= nextIndex || media.GenerationOf(nextIndex) < record.Generation
 		if !record.Deleted && (confirms || isOverdue || isBehind || !status.IsCaughtUp) {
 			// Entries expire once another replica's catalog has them, and a catalog that had skipped them would replace that one.
-			onGap := func() error { return c.exchangeCopies(ctx, true) }
+			onGap := func() error {
+				if err := c.exchangeCopies(ctx, true); err != nil {
+					return err
+				}
+				return c.recoverInterruptedShow(ctx)
+			}
 			if err := s.reader.ScanFrom(ctx, c.key.ID, nextIndex, func(saved *media.IndexRecord) { c.addRecord(record, saved) }, onGap); err != nil {
 				return fmt.Errorf("read the index of channel %s: %w", c.key.ID, err)
 			}
@@ -313,6 +340,9 @@ func (c *channel) addNextRecords(ctx context.Context, record *cluster.Channel) (
 }
 
 func (c *channel) addRecord(record *cluster.Channel, saved *media.IndexRecord) {
+	if !isOwnIndex(record, saved.Entry.Index) && !isOwnIndex(c.getRecord(), saved.Entry.Index) {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.catalog.AddRecord(saved, catalog.Rules{ReconnectWindow: c.service.env.Config.ReconnectWindow, EndedAt: record.EndedAt}); err != nil {
@@ -332,10 +362,10 @@ func (c *channel) finishAdvance(record *cluster.Channel, endsShow bool) {
 		show.MarkEnded()
 		c.hasChanged, c.isUrgent = true, true
 	}
-	if s := c.service; s.archive == nil {
-		c.hasChanged = c.catalog.Expire(s.now().Add(-s.env.Config.Retention)) || c.hasChanged
-	} else {
+	if s := c.service; s.archive != nil {
 		c.hasChanged = c.catalog.CloseArchived(s.now()) || c.hasChanged
+	} else if needs := s.getNeeds(record); !needs.hasArchive && !needs.hasUnknown {
+		c.hasChanged = c.catalog.Expire(s.now().Add(-needs.retention)) || c.hasChanged
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
-	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
 
@@ -160,7 +159,7 @@ func (r *ArchiveReader) readArchived(ctx context.Context, key media.PartKey, isA
 // ScanIndex implements recording.Store. It takes from the archive each run of entries that the replicas omit.
 func (r *ArchiveReader) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
-		request, isFirst := scanRequest{channelKey: newChannelKey(r.record), From: from, To: to}, true
+		request, isFirst, coversEnd := scanRequest{channelKey: newChannelKey(r.record), From: from, To: to}, true, false
 		for record, err := range r.log.ScanIndex(ctx, channel, from, to) {
 			if err != nil {
 				yield(nil, err)
@@ -172,9 +171,10 @@ func (r *ArchiveReader) ScanIndex(ctx context.Context, channel string, from, to 
 				return
 			}
 			request.First, isFirst = record.Entry.Index+1, false
+			coversEnd = !to.IsZero() && !record.Entry.CaptureTime.Add(record.Entry.Duration).Before(to)
 		}
-		if isFirst {
-			request.Span = catalog.Span{Next: math.MaxInt64}
+		// A restored log, or a replica that was away, has only the start of what the archive has.
+		if request.Next = math.MaxInt64; !coversEnd {
 			r.scanArchive(ctx, request, yield)
 		}
 	}

@@ -31,11 +31,13 @@ const (
 type catalogFile struct {
 	channelKey
 	Catalog json.RawMessage `json:"catalog"`
+	Record  *knownRecord    `json:"record,omitempty"`
 }
 
 // savedState describes the catalog on this node's disk.
 type savedState struct {
 	position catalog.Position
+	record   *knownRecord
 	// unarchivedTime is the earliest capture time that the archive lacks, or zero.
 	unarchivedTime      time.Time
 	openShowCount, size int
@@ -83,6 +85,8 @@ func (s *Service) loadCatalogs() error {
 		}
 		c := s.requireChannel(file.channelKey)
 		c.catalog, c.hasCopy, c.saved = loaded, true, describeSaved(loaded, len(file.Catalog), s.now())
+		c.mergeKnownRecord(file.Record)
+		s.inferArchiveUse(loaded)
 	}
 	return err
 }
@@ -94,12 +98,13 @@ func (c *channel) save(ctx context.Context) (content []byte, _ error) {
 		c.update(func() {
 			content, err = json.Marshal(c.catalog)
 			state = describeSaved(c.catalog, len(content), c.service.now())
+			state.record = c.knownRecord.Load()
 		})
 		if err == nil {
-			err = c.service.fileWrites.run(ctx, func() error { return statefile.Write(c.getPath(), catalogFile{c.key, content}) })
+			err = c.service.fileWrites.run(ctx, func() error { return statefile.Write(c.getPath(), catalogFile{c.key, content, state.record}) })
 		}
 		if err == nil {
-			c.update(func() { c.saved, c.hasCopy = state, true })
+			c.update(func() { c.saved, c.hasCopy, c.needsSave = state, true, false })
 		}
 		return err
 	})
@@ -119,10 +124,15 @@ type exchangeMessage struct {
 	IsSynced bool `json:"synced,omitempty"`
 	// NeedsCopy asks for any Catalog, because the sender's may lack earlier shows.
 	NeedsCopy bool `json:"needs_copy,omitempty"`
+	// IsStalled is true if the sender has no archive, or makes no progress with the channel's uploads.
+	IsStalled bool             `json:"stalled,omitempty"`
+	Settings  *storageSettings `json:"settings,omitempty"`
+	Record    *knownRecord     `json:"record,omitempty"`
 }
 
 func (c *channel) describeCopy() exchangeMessage {
 	message := exchangeMessage{channelKey: c.key, Position: c.catalog.Position, HasCopy: c.hasCopy, IsSynced: c.service.isSynced.Load(), NeedsCopy: c.catalog.IsPartial}
+	message.IsStalled, message.Settings, message.Record = c.isStalled(), c.service.describeSettings(), c.knownRecord.Load()
 	for _, show := range slices.Backward(c.catalog.Shows) {
 		if show.Audience.SumViewerSeconds() > 0 || show.Timeline == nil {
 			message.ShowID, message.Audience = show.ID, show.Audience.Clone()
@@ -132,6 +142,9 @@ func (c *channel) describeCopy() exchangeMessage {
 	return message
 }
 
+// errNotSaved is the error of applyMessage for a catalog that is only in memory.
+var errNotSaved = errors.New("save the show catalog")
+
 // applyMessage takes what another replica has sent.
 func (c *channel) applyMessage(ctx context.Context, message exchangeMessage) error {
 	var received *catalog.Catalog
@@ -140,10 +153,12 @@ func (c *channel) applyMessage(ctx context.Context, message exchangeMessage) err
 		if received, err = decodeCatalog(message.Catalog); err != nil {
 			return err
 		}
+		c.service.inferArchiveUse(received)
 	}
+	c.mergeKnownRecord(message.Record)
 	c.update(func() {
 		if received != nil {
-			if c.cataloger != c.service.env.Self.Name {
+			if !c.isWorking() {
 				c.hasChanged, c.isUrgent, c.isPeerBehind = false, false, false
 			}
 			c.catalog = catalog.Merge(c.catalog, received)
@@ -159,8 +174,11 @@ func (c *channel) applyMessage(ctx context.Context, message exchangeMessage) err
 	if received == nil {
 		return nil
 	}
-	_, err := c.save(ctx)
-	return err
+	if _, err := c.save(ctx); err != nil {
+		c.update(func() { c.needsSave = true })
+		return errors.Join(errNotSaved, err)
+	}
+	return nil
 }
 
 // showAudience is figures that can arrive before the catalog has their show.
@@ -218,9 +236,10 @@ func (c *channel) callPeers(ctx context.Context, peers []string, request exchang
 		calls.Go(func() {
 			response, err := callJSON[exchangeMessage](ctx, c.service.env, name, methodExchange, request)
 			if err == nil {
+				c.service.setPeerSettings(name, response.Settings)
 				err = c.applyMessage(ctx, response)
 			}
-			if transport.IgnoreUnknownMethod(err) == nil {
+			if transport.IgnoreUnknownMethod(err) == nil || errors.Is(err, errNotSaved) {
 				responsesMutex.Lock()
 				defer responsesMutex.Unlock()
 				responses[name] = response
@@ -250,14 +269,16 @@ func (c *channel) exchangeCopies(ctx context.Context, needsAll bool) (err error)
 	var outdatedPeers []string
 	isLogWhole := oldest.Generation == c.key.FirstGeneration && s.now().Sub(oldest.CreatedAt) < s.env.Config.Retention
 	isMajoritySynced := s.isSynced.Load() && slices.ContainsFunc(record.Replicas, func(name string) bool { return responses[name].IsSynced })
+	ordered := orderReplicas(s.env, record.Replicas)
 	c.update(func() {
+		c.observeProgress(ordered, responses)
 		if c.exchangedAt, c.needsExchange = time.Now(), false; c.catalog.IsPartial && (isLogWhole || isMajoritySynced || len(responses) == len(peers)) {
 			c.catalog.IsPartial, c.hasChanged = false, c.hasChanged || c.hasCopy && c.cataloger == s.env.Self.Name
 		}
 		for _, name := range record.Replicas {
 			response, hasAnswered := responses[name]
 			if name != s.env.Self.Name && c.hasCopy && (!response.HasCopy || response.Position.Compare(c.saved.position) < 0) {
-				c.isPeerBehind = c.isPeerBehind || c.cataloger == s.env.Self.Name
+				c.isPeerBehind = c.isPeerBehind || c.isWorking()
 				if delete(c.confirmations, name); hasAnswered {
 					outdatedPeers = append(outdatedPeers, name)
 				}
@@ -298,7 +319,7 @@ func (c *channel) listOtherReplicas() []string {
 
 func (c *channel) saveIfChanged(ctx context.Context) error {
 	var hasChanged bool
-	if c.update(func() { hasChanged = c.hasChanged && c.cataloger == c.service.env.Self.Name }); !hasChanged {
+	if c.update(func() { hasChanged = c.hasChanged && c.isWorking() }); !hasChanged {
 		return nil
 	}
 	return c.saveAndCopy(ctx)

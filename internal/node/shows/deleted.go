@@ -24,6 +24,13 @@ type deletedSlotRequest struct {
 	MinEpoch uint64 `json:"min_epoch"`
 }
 
+// hasDeletedEntries reports whether the node has an archive, and its disk has the start of the last generation of the deleted channel.
+// The node keeps the catalog for that long, so that it does not read those entries again after a restart.
+func (s *Service) hasDeletedEntries(record *cluster.Channel) bool {
+	payload, _ := s.log.ReadDeleted(media.PartKey{Channel: record.ID, Index: media.FirstIndex(record.Generation)})
+	return payload != nil && s.archive != nil
+}
+
 // handleReadDeleted returns the epoch and the payload of the slot, or nothing.
 func (s *Service) handleReadDeleted(_ context.Context, request deletedSlotRequest) ([]byte, error) {
 	payload, epoch := s.log.ReadDeleted(media.PartKey{Channel: request.ID, Track: media.Track(request.Track), Index: request.Index})

@@ -39,10 +39,12 @@ type listedCopy struct {
 }
 
 type listCopiesRequest struct {
-	Replica string `json:"replica"`
+	Replica  string           `json:"replica"`
+	Settings *storageSettings `json:"settings,omitempty"`
 }
 
 func (s *Service) handleListCopies(_ context.Context, request listCopiesRequest) ([]byte, error) {
+	s.setPeerSettings(request.Replica, request.Settings)
 	var copies []listedCopy
 	for _, c := range s.listChannels() {
 		if slices.Contains(c.getRecord().Replicas, request.Replica) {
@@ -66,6 +68,12 @@ func (s *Service) discoverChannels(ctx context.Context) {
 			peers[name] = true
 		}
 		if len(record.EarlierSets) > 0 || s.log.GetLogStatus(record.ID).Last != nil {
+			s.requireChannel(newChannelKey(record))
+		}
+	}
+	for record := range s.env.Directory.Tombstones() {
+		// A channel can be deleted before its first checkpoint.
+		if slices.Contains(record.Replicas, s.env.Self.Name) && s.hasDeletedEntries(record) {
 			s.requireChannel(newChannelKey(record))
 		}
 	}
@@ -117,7 +125,7 @@ func (s *Service) compareCopies(ctx context.Context, name string) error {
 	defer cancel()
 	var fetches errgroup.Group
 	fetches.SetLimit(maxConcurrentReads)
-	copies, err := callJSON[[]listedCopy](listContext, s.env, name, methodListCopies, listCopiesRequest{s.env.Self.Name})
+	copies, err := callJSON[[]listedCopy](listContext, s.env, name, methodListCopies, listCopiesRequest{s.env.Self.Name, s.describeSettings()})
 	for _, listed := range copies {
 		if cluster.ValidateName("channel", listed.ID) != nil {
 			continue
@@ -129,7 +137,9 @@ func (s *Service) compareCopies(ctx context.Context, name string) error {
 		})
 		if listed.HasCopy && !request.HasCopy {
 			fetches.Go(func() error {
-				if len(c.callPeers(ctx, []string{name}, request)) == 0 {
+				c.callPeers(ctx, []string{name}, request)
+				var hasCopy bool
+				if c.update(func() { hasCopy = c.hasCopy }); !hasCopy {
 					return fmt.Errorf("node %s has not sent the show catalog of channel %s", name, listed.ID)
 				}
 				return nil
@@ -145,7 +155,9 @@ func (s *Service) applyUpdate(update cluster.Update) {
 	defer s.mutex.Unlock()
 	for _, record := range update.Channels {
 		if c := s.latestChannels[record.ID]; c != nil {
-			c.wake()
+			if c.wake(); newChannelKey(record) == c.key {
+				c.observeRecord(record)
+			}
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (c *channel) visitShow(ctx context.Context, matches func(*catalog.Show) boo
 		return nil
 	} else if err != nil {
 		return err
-	} else if show := archived.FindShow(closed.ID); show != nil && show.Timeline != nil {
+	} else if show := archived.FindVersion(&closed); show != nil && show.Timeline != nil {
 		visit(show)
 		return nil
 	}
@@ -222,7 +222,10 @@ func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records
 				next = min(segment.FirstIndex, show.Next)
 				return
 			}
-			segments = append(segments, newArchivedSegment(show, number))
+			// The log has a recent segment that is not archived, so a scan of retained time needs no store.
+			if segment.ArchivedRevision > 0 || c.hasExpired(segment) {
+				segments = append(segments, newArchivedSegment(show, number))
+			}
 		}
 	})
 	files := make([]*replay.SourceFile, len(segments))

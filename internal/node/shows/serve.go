@@ -74,8 +74,12 @@ func serveChannel[Request interface{ getKey() channelKey }](s *Service, method s
 				return nil, err
 			}
 		}
-		if err := c.recoverAfterRestore(ctx); err != nil {
-			return nil, err
+		if s.archive == nil && s.getNeeds(c.getRecord()).hasArchive {
+			return nil, errNoArchive
+		} else if !c.hasWholeHistory() {
+			if err := c.recoverAfterRestore(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return handler(c, ctx, request)
 	})
@@ -104,7 +108,7 @@ func (s *Service) serveCalls() {
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)
 	serveChannel(s, methodReadFile, false, (*channel).handleReadFile)
-	serveChannel(s, methodScanArchive, false, (*channel).handleScanArchive)
+	serveChannel(s, methodScanArchive, true, (*channel).handleScanArchive)
 	serveChannel(s, methodReadArchive, false, (*channel).handleReadArchive)
 }
 
@@ -152,7 +156,15 @@ func (c *channel) hasReplay(show *catalog.Show) bool {
 }
 
 func (c *channel) hasExpired(segment *catalog.Segment) bool {
-	return c.service.now().Sub(segment.Time) > c.service.env.Config.Retention
+	return c.service.now().Sub(segment.Time) > c.getRetention()
+}
+
+// getRetention returns how long the replay comes from the log. Without an archive, that is until no replica has its parts.
+func (c *channel) getRetention() time.Duration {
+	if c.service.archive != nil {
+		return c.service.env.Config.Retention
+	}
+	return c.service.getNeeds(c.getRecord()).retention
 }
 
 type fileRequest struct {
@@ -228,6 +240,9 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 		return c.readArchivedFile(ctx, request, "")
 	case plan == nil, name.Kind == replay.KindEvents && plan.EventCount == 0, name.Kind == replay.KindSegment && !slices.Contains(plan.ListRenditions(), name.Rendition):
 		return result, err
+	case c.service.archive == nil && c.hasExpired(&plan.Segment):
+		result.Status = FileExpired
+		return result, nil
 	case plan.IsArchived() && c.service.archive != nil && c.hasExpired(&plan.Segment):
 		result, err = c.readArchivedFile(ctx, request, formatVersion(&plan.Segment))
 	default:
@@ -241,7 +256,7 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 }
 
 func (c *channel) buildListing(show *catalog.Show, name replay.File) (result File, err error) {
-	if retention := c.service.env.Config.Retention; c.service.archive == nil {
+	if retention := c.getRetention(); c.service.archive == nil {
 		// A player has time to fetch the oldest segment that is listed.
 		show = show.OmitSegmentsBefore(c.service.now().Add(min(retention/4, time.Minute) - retention))
 	}

@@ -78,6 +78,12 @@ type Service struct {
 	isSynced atomic.Bool
 	// hasFetchedCopies is true once the node has the catalogs of the peers that it reaches.
 	hasFetchedCopies atomic.Bool
+	// isArchiveUsed is true once the cluster is known to have written to the archive. hasOtherArchive is true if it had another one at the last start.
+	isArchiveUsed   atomic.Bool
+	hasOtherArchive bool
+	// peerSettings has the *storageSettings of each node that has answered, by its name.
+	peerSettings sync.Map
+	startedAt    time.Time
 
 	mutex    sync.Mutex // guards the fields below
 	channels map[channelKey]*channel
@@ -121,7 +127,7 @@ func New(env *service.Environment, log Log) (_ *Service, err error) {
 
 func newService(env *environment, used dependencies) (*Service, error) {
 	s := &Service{
-		dependencies: used, env: env, cache: bytecache.New[any](cacheBytes),
+		dependencies: used, env: env, startedAt: env.Transport.Now(), cache: bytecache.New[any](cacheBytes),
 		channels: map[channelKey]*channel{}, latestChannels: map[string]*channel{},
 		steps: make(semaphore, maxSteps), uploads: make(semaphore, maxUploads), replays: make(semaphore, maxReplays),
 		builds: make(semaphore, maxBuilds), thumbnails: make(semaphore, max(threads.GetLimit()/4, 1)), fileWrites: make(semaphore, maxFileWrites),
@@ -133,6 +139,9 @@ func newService(env *environment, used dependencies) (*Service, error) {
 	}
 	if err := os.MkdirAll(s.getDirectory(), 0o700); err != nil {
 		return nil, fmt.Errorf("create the directory of the show catalogs: %w", err)
+	}
+	if err := s.loadArchiveUse(); err != nil {
+		return nil, err
 	}
 	if err := s.loadCatalogs(); err != nil {
 		return nil, err
@@ -154,6 +163,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.env.Directory.Watch(ctx, s.applyUpdate) })
 	tasks.Go(func() { s.runPeriodically(ctx, stepInterval, func() { s.forwardAudience(ctx) }) })
 	tasks.Go(func() { s.discoverChannels(ctx) })
+	tasks.Go(func() { s.verifyDeletedChannels(ctx) })
 	phase := 0
 	s.runPeriodically(ctx, stepInterval/phaseCount, func() {
 		if phase = (phase + 1) % phaseCount; phase == 0 {
@@ -223,6 +233,20 @@ func (s *Service) getExpiryHold() (from time.Time, isHeld bool) {
 		}
 	}
 	return from, isHeld
+}
+
+// CountPendingDeletions returns the number of deleted channels whose shows this node keeps for the archive or its webhook. A drain waits for them.
+func (s *Service) CountPendingDeletions() (count int) {
+	for _, c := range s.listChannels() {
+		if record := c.getRecord(); record.Deleted && slices.Contains(record.Replicas, s.env.Self.Name) {
+			c.update(func() {
+				if c.isPending() {
+					count++
+				}
+			})
+		}
+	}
+	return count
 }
 
 // build runs work, which uses the CPU, once live media leaves time for it.

@@ -60,6 +60,8 @@ type simulatedCluster struct {
 	isCut             [3][3]bool
 	notifiedShows     map[string]bool
 	isReceiverFailing bool
+	// sealedAt is zero, or when a restart of all replicas closed the generation.
+	sealedAt time.Time
 }
 
 type simulatedNode struct {
@@ -227,8 +229,10 @@ func (p *simulatedProcess) callBytes(ctx context.Context, name, method string, r
 		return nil, ctx.Err()
 	}
 	if peer := p.findPeer(name); peer != nil {
-		if response, err := peer.handlers[method](ctx, p.name, request); p.findPeer(name) == peer {
-			return response, err
+		if response, err := peer.handlers[method](ctx, p.name, request); p.findPeer(name) == peer && err != nil {
+			return nil, &transport.RemoteError{Message: err.Error()}
+		} else if p.findPeer(name) == peer {
+			return response, nil
 		}
 	}
 	return nil, transport.ErrUnreachable
@@ -258,7 +262,7 @@ func (c *simulatedCluster) findEntry(index uint64) *savedEntry {
 func (p *simulatedProcess) GetLogStatus(string) (status replica.LogStatus) {
 	record := p.cluster.getRecord()
 	p.cluster.update(func() {
-		status = replica.LogStatus{Generation: record.Generation, IsCaughtUp: true}
+		status = replica.LogStatus{Generation: record.Generation, IsCaughtUp: true, IsClosed: !p.cluster.sealedAt.IsZero(), SealAge: time.Since(p.cluster.sealedAt)}
 		for _, entry := range slices.Backward(p.cluster.entries) {
 			if record.Deleted || media.GenerationOf(entry.record.Entry.Index) != record.Generation {
 				return

@@ -34,8 +34,27 @@ func runSimulation(t *testing.T, seed int, run func(*simulation, *simulatedClust
 		s := &simulation{T: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), store: &checkedStore{t: t, files: map[string][]byte{}, items: map[string][]string{}}}
 		s.clusters = []*simulatedCluster{newSimulatedCluster(t, "first", s.store, 0)}
 		s.clusters[0].createChannel()
+		defer s.logCatalogs()
 		run(s, s.clusters[0])
 	})
+}
+
+// logCatalogs describes each running node's shows if the test has failed.
+func (s *simulation) logCatalogs() {
+	for _, simulated := range s.clusters {
+		for _, node := range simulated.nodes {
+			if node.process == nil || !s.Failed() {
+				continue
+			}
+			for _, c := range node.process.service.listChannels() {
+				c.update(func() {
+					for _, show := range c.catalog.Shows {
+						s.Logf("%s/%s at %v: show %s with entries %v, ended %t, revision %d, archived %d", simulated.name, node.name, c.catalog.Position, show.ID, show.Span, show.HasEnded, show.Revision, show.ArchivedRevision)
+					}
+				})
+			}
+		}
+	}
 }
 
 func runSeeds(t *testing.T, run func(*simulation, *simulatedCluster)) {
@@ -184,13 +203,10 @@ func (s *simulation) requireReplays(expected []string) (all []string) {
 	return all
 }
 
-// requireRecording requires the entries of expected that are of the channel's current incarnation in a scan and a read of the log and the archive.
-func (s *simulation) requireRecording(c *simulatedCluster, expected []savedEntry) {
+// requireEntries requires those of expected that are of the channel's current incarnation in a scan and a read of the log and the archive.
+func (s *simulation) requireEntries(c *simulatedCluster, expected []savedEntry) {
 	s.Helper()
 	record, process := c.getRecord(), c.nodes[2].process
-	if record.Deleted {
-		return
-	}
 	reader, scanned := &ArchiveReader{env: process.service.env, record: &record, log: process}, map[uint64]bool{}
 	for saved, err := range reader.ScanIndex(s.Context(), simulatedChannel, time.Time{}, time.Time{}) {
 		require.NoError(s, err)
@@ -207,6 +223,15 @@ func (s *simulation) requireRecording(c *simulatedCluster, expected []savedEntry
 			}
 		}
 	}
+}
+
+// requireRecording is requireEntries once every show must be complete.
+func (s *simulation) requireRecording(c *simulatedCluster, expected []savedEntry) {
+	s.Helper()
+	if c.getRecord().Deleted {
+		return
+	}
+	s.requireEntries(c, expected)
 	summaries, err := c.listShows(2)
 	require.NoError(s, err)
 	for _, summary := range summaries {
@@ -241,8 +266,8 @@ func (s *simulation) drawRetentions(c *simulatedCluster) {
 	}
 }
 
-// settleDuration is enough for a dropped host's show to end, and for a takeover by the third replica.
-const settleDuration = 4 * time.Minute
+// settleDuration is enough for a dropped host's show to end, and for a takeover by the third replica. After closeDuration more, each show is closed.
+const settleDuration, closeDuration = 4 * time.Minute, 7 * time.Minute
 
 func TestArchiveHasEveryFrameAfterFaults(t *testing.T) {
 	runSeeds(t, func(s *simulation, c *simulatedCluster) {
@@ -331,7 +356,11 @@ func TestRestoreKeepsWhatTheArchiveHas(t *testing.T) {
 		expected := slices.Concat(backup.entries, s.listArchivedEntries(lost.entries[len(backup.entries):]))
 		s.logStep("restore %d of %d entries; the archive has %d", len(backup.entries), len(lost.entries), len(expected))
 		restored := lost.restoreBackup(backup)
-		if s.clusters[0] = restored; s.random.IntN(2) == 0 {
+		s.clusters[0] = restored
+		if s.runFor(time.Second); s.random.IntN(2) == 0 {
+			s.requireEntries(restored, expected)
+		}
+		if s.random.IntN(2) == 0 {
 			restored.startHost()
 		}
 		s.runFaults(restored, s.random.IntN(2), false)
@@ -341,6 +370,8 @@ func TestRestoreKeepsWhatTheArchiveHas(t *testing.T) {
 		expected = append(expected, restored.entries[len(backup.entries):]...)
 		s.requireReplays(listItems(expected))
 		s.requireRecording(restored, expected)
+		s.runFor(closeDuration)
+		s.requireRecording(restored, expected)
 		s.requireNoHold(restored)
 	})
 }
@@ -348,6 +379,7 @@ func TestRestoreKeepsWhatTheArchiveHas(t *testing.T) {
 // The restored cluster is a test of a backup, or the first one is lost hosts that have returned.
 func TestTwoClustersShareAnArchive(t *testing.T) {
 	runSeeds(t, func(s *simulation, first *simulatedCluster) {
+		s.drawRetentions(first)
 		backup := s.takeBackup(first)
 		restored := first.restoreBackup(backup)
 		s.clusters = append(s.clusters, restored)
@@ -361,6 +393,7 @@ func TestTwoClustersShareAnArchive(t *testing.T) {
 		restored.endShow()
 		s.runFor(settleDuration)
 		s.requireReplays(listItems(slices.Concat(first.entries, restored.entries)))
+		s.runFor(closeDuration)
 		for _, c := range s.clusters {
 			s.requireRecording(c, c.entries)
 			s.requireNoHold(c)

@@ -25,6 +25,8 @@ type Store interface {
 	Get(ctx context.Context, name string) ([]byte, error)
 	// FormatURL returns the file:// or s3:// URL of a file.
 	FormatURL(name string) string
+	// RequireExisting declares that the store has been written to. Requests then fail while it looks new, as a volume that is not mounted does.
+	RequireExisting()
 }
 
 // Open returns the store at location, a URL that ValidateURL accepts. It does no I/O.
@@ -33,7 +35,7 @@ func Open(location string) (Store, error) {
 	if err != nil {
 		return nil, err
 	} else if parsed.Scheme == "file" {
-		return directory(parsed.Path), nil
+		return &directory{path: parsed.Path}, nil
 	}
 	return openBucket(parsed)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -95,7 +96,7 @@ func requireContent(t *testing.T, store Store, expected string) {
 }
 
 func TestDelayedWriteDoesNotReplaceANewerFile(t *testing.T) {
-	for name, store := range map[string]Store{"directory": directory(t.TempDir()), "bucket": openObjectServer(t, &objectServer{})} {
+	for name, store := range map[string]Store{"directory": &directory{path: t.TempDir()}, "bucket": openObjectServer(t, &objectServer{})} {
 		t.Run(name, func(t *testing.T) {
 			for _, expected := range []string{"created", "replaced"} {
 				version, err := store.GetVersion(t.Context(), "a/v0.m3u8")
@@ -111,7 +112,7 @@ func TestDelayedWriteDoesNotReplaceANewerFile(t *testing.T) {
 }
 
 func TestWriterThatPausesBeforeItsRenameDoesNotReplaceANewerFile(t *testing.T) {
-	store := directory(t.TempDir())
+	store := &directory{path: t.TempDir()}
 	stagedPath, err := store.stageFile("a/v0.m3u8", []byte("delayed"))
 	require.NoError(t, err)
 	require.NoError(t, store.reserveName(t.Context(), "a/v0.m3u8", stagedPath, ""))
@@ -126,4 +127,22 @@ func TestBucketWithoutConditionalWritesTakesFiles(t *testing.T) {
 	_, err := store.Put(t.Context(), "a/v0.m3u8", "", []byte("first"), "")
 	require.NoError(t, err)
 	requireContent(t, store, "first")
+}
+
+func TestBucketWithoutConditionalWritesKeepsAnUnexpectedFile(t *testing.T) {
+	store := openObjectServer(t, &objectServer{lacksConditionalWrites: true})
+	_, err := store.Put(t.Context(), "a/v0.m3u8", "", []byte("first"), "")
+	require.NoError(t, err)
+	_, err = store.Put(t.Context(), "a/v0.m3u8", "", []byte("second"), "")
+	require.ErrorIs(t, err, ErrConflict)
+	requireContent(t, store, "first")
+}
+
+func TestResponseWithoutALengthGivesTheWholeFile(t *testing.T) {
+	// The server sends a body of this size in chunks.
+	expected := strings.Repeat("#", 100_000)
+	store := openObjectServer(t, &objectServer{})
+	_, err := store.Put(t.Context(), "a/v0.m3u8", "", []byte(expected), "")
+	require.NoError(t, err)
+	requireContent(t, store, expected)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,11 +21,31 @@ const stagingDirectoryName = ".staging"
 // directory is a Store in a file system. It takes no lock, which a paused process would keep. A writer
 // stages its file, removes the other staged files of that name, checks the version and renames its file.
 // Of two writers that overlap, one therefore loses its staged file or sees the other's version.
-type directory string
+type directory struct {
+	path      string
+	mustExist atomic.Bool
+}
+
+func (d *directory) RequireExisting() { d.mustExist.Store(true) }
+
+// checkMounted returns an error, which is not fs.ErrNotExist, if the archive must exist and has neither
+// the staging directory, which every writer leaves, nor the top directory of name.
+func (d *directory) checkMounted(name string) error {
+	if !d.mustExist.Load() {
+		return nil
+	}
+	top, _, _ := strings.Cut(name, "/")
+	for _, child := range []string{stagingDirectoryName, top} {
+		if _, err := os.Stat(filepath.Join(d.path, child)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return fmt.Errorf("archive directory %s lacks the files that the cluster has written: mount its volume, or create the directory %s in it if it is meant to be empty", d.path, stagingDirectoryName)
+}
 
 func formatHash(content []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(content)) }
 
-func (d directory) Put(ctx context.Context, name, _ string, content []byte, expected Version) (Version, error) {
+func (d *directory) Put(ctx context.Context, name, _ string, content []byte, expected Version) (Version, error) {
 	stagedPath, err := d.stageFile(name, content)
 	if err == nil {
 		err = d.reserveName(ctx, name, stagedPath, expected)
@@ -39,9 +61,12 @@ func (d directory) Put(ctx context.Context, name, _ string, content []byte, expe
 }
 
 // stageFile flushes content to a new file, and returns its path.
-func (d directory) stageFile(name string, content []byte) (string, error) {
-	staging := filepath.Join(string(d), stagingDirectoryName)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(string(d), name)), 0o755), os.MkdirAll(staging, 0o755)); err != nil {
+func (d *directory) stageFile(name string, content []byte) (string, error) {
+	if err := d.checkMounted(name); err != nil {
+		return "", err
+	}
+	staging := filepath.Join(d.path, stagingDirectoryName)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(d.path, name)), 0o755), os.MkdirAll(staging, 0o755)); err != nil {
 		return "", err
 	}
 	file, err := os.CreateTemp(staging, formatHash([]byte(name))+".*")
@@ -53,7 +78,7 @@ func (d directory) stageFile(name string, content []byte) (string, error) {
 }
 
 // reserveName makes every earlier writer of name fail, and then checks the version.
-func (d directory) reserveName(ctx context.Context, name, stagedPath string, expected Version) error {
+func (d *directory) reserveName(ctx context.Context, name, stagedPath string, expected Version) error {
 	staging, ownName := filepath.Split(stagedPath)
 	entries, err := os.ReadDir(staging)
 	if err != nil {
@@ -74,8 +99,8 @@ func (d directory) reserveName(ctx context.Context, name, stagedPath string, exp
 	return err
 }
 
-func (d directory) commitFile(name, stagedPath string) error {
-	path := filepath.Join(string(d), name)
+func (d *directory) commitFile(name, stagedPath string) error {
+	path := filepath.Join(d.path, name)
 	if err := os.Rename(stagedPath, path); errors.Is(err, fs.ErrNotExist) {
 		return ErrConflict
 	} else if err != nil {
@@ -88,11 +113,15 @@ func (d directory) commitFile(name, stagedPath string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-func (d directory) Get(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(string(d), name))
+func (d *directory) Get(_ context.Context, name string) ([]byte, error) {
+	content, err := os.ReadFile(filepath.Join(d.path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, cmp.Or(d.checkMounted(name), err)
+	}
+	return content, err
 }
 
-func (d directory) GetVersion(ctx context.Context, name string) (Version, error) {
+func (d *directory) GetVersion(ctx context.Context, name string) (Version, error) {
 	content, err := d.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
@@ -102,6 +131,6 @@ func (d directory) GetVersion(ctx context.Context, name string) (Version, error)
 	return Version(formatHash(content)), nil
 }
 
-func (d directory) FormatURL(name string) string {
-	return (&url.URL{Scheme: "file", Path: filepath.Join(string(d), name)}).String()
+func (d *directory) FormatURL(name string) string {
+	return (&url.URL{Scheme: "file", Path: filepath.Join(d.path, name)}).String()
 }

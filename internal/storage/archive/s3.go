@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -76,6 +75,8 @@ func (b *bucket) Put(ctx context.Context, name, contentType string, content []by
 		options.SetMatchETagExcept("*")
 	} else if isConditional {
 		options.SetMatchETag(string(expected))
+	} else if current, err := b.GetVersion(ctx, name); err != nil || current != expected {
+		return "", fmt.Errorf("put %s: %w", b.FormatURL(name), cmp.Or(err, ErrConflict))
 	}
 	information, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(content), int64(len(content)), options)
 	switch response := minio.ToErrorResponse(err); {
@@ -102,18 +103,22 @@ func (b *bucket) GetVersion(ctx context.Context, name string) (Version, error) {
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	body, information, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	var content []byte
+	var content bytes.Buffer
 	if err == nil {
 		defer body.Close()
-		content = make([]byte, max(information.Size, 0))
-		_, err = io.ReadFull(body, content)
+		// The size is -1 for a chunked response.
+		content.Grow(int(information.Size) + bytes.MinRead)
+		_, err = content.ReadFrom(body)
 	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
 	if err != nil {
 		return nil, fmt.Errorf("get %s: %w", b.FormatURL(name), err)
 	}
-	return content, nil
+	return content.Bytes(), nil
 }
+
+// RequireExisting does nothing, because a request never creates the bucket.
+func (b *bucket) RequireExisting() {}
 
 func (b *bucket) FormatURL(name string) string { return "s3://" + path.Join(b.name, b.prefix, name) }

@@ -30,8 +30,9 @@ type Catalog struct {
 	Position
 	// IsPartial is true if shows may be missing, because the catalog was started after the log's first entries had expired.
 	IsPartial bool `json:"partial,omitempty"`
-	// ClusterID is that of the cluster in which the catalog last took the shows of the archive. A restore changes it.
-	ClusterID uint64 `json:"cluster_id,omitempty"`
+	// HasArchivedShows is true once the catalog has taken the shows of the archive, in the cluster with ClusterID. A restore changes that ID.
+	HasArchivedShows bool   `json:"has_archived_shows,omitempty"`
+	ClusterID        uint64 `json:"cluster_id,omitempty"`
 	// Shows is in the order of the log.
 	Shows []*Show `json:"shows,omitempty"`
 	// RecentEvents has the entries with events of the last recording.EventIDLifetime, in the order of the log.
@@ -71,6 +72,8 @@ type Show struct {
 	NotifiedRevision uint64 `json:"notified_revision,omitempty"`
 	// GapCount counts the gaps in the archived segments.
 	GapCount int `json:"gap_count,omitempty"`
+	// VerificationCount is for NeedsVerification.
+	VerificationCount int `json:"verification_count,omitempty"`
 	// Timeline is nil once the show is closed: it is then only in the archive, or has expired.
 	Timeline *Timeline `json:"timeline,omitempty"`
 }
@@ -86,6 +89,8 @@ type Rules struct {
 	ReconnectWindow time.Duration
 	// EndedAt is when an operator last ended the channel.
 	EndedAt time.Time
+	// isOfLatestShow is true for a record from the files of that show.
+	isOfLatestShow bool
 }
 
 // New returns the catalog of a channel that was created in generation.
@@ -132,7 +137,9 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	isOpen := show != nil && show.Timeline != nil
 	continues := isOpen && show.Timeline.isContinuedBy(record, rules)
 	// Late frames of an earlier show start none.
-	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return !c.isLate(&run) }); first >= 0 && !continues {
+	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return !c.isLate(&run) }); first >= 0 && rules.isOfLatestShow {
+		continues = true
+	} else if first >= 0 && !continues {
 		if show != nil {
 			show.MarkEnded()
 		}
@@ -179,9 +186,13 @@ func isKept(entry *media.IndexEntry, track media.Track) bool {
 	return !trackEntry.IsDerived
 }
 
+func formatShowID(start time.Time, index uint64) string {
+	return fmt.Sprintf("%s-%d", start.UTC().Format("20060102T150405Z"), index)
+}
+
 func newShow(entry *media.IndexEntry, first *recording.Run) *Show {
 	return &Show{
-		ID: fmt.Sprintf("%s-%d", entry.CaptureTime.UTC().Format("20060102T150405Z"), entry.Index), Span: Span{entry.Index, entry.Index},
+		ID: formatShowID(entry.CaptureTime, entry.Index), Span: Span{entry.Index, entry.Index},
 		Timeline: newTimeline(entry.Index, first.GetStartTime()),
 	}
 }
@@ -316,31 +327,7 @@ func (c *Catalog) FindEarliestSegment(matches func(*Segment) bool) (earliest tim
 	return earliest, found
 }
 
-// AddArchived adds the closed shows that the catalog lacks, or has only the start of.
-func (c *Catalog) AddArchived(archived []*Show) (hasChanged bool) {
-	for _, show := range archived {
-		position, found := slices.BinarySearchFunc(c.Shows, show.First, func(own *Show, first uint64) int { return cmp.Compare(own.First, first) })
-		switch {
-		case found && c.Shows[position].Next >= show.Next:
-			continue
-		case found:
-			c.Shows[position] = show
-		default:
-			// A show that was started from the middle of this one, after its first entries had expired, is replaced.
-			if position < len(c.Shows) && c.Shows[position].Next <= show.Next {
-				c.Shows = slices.Delete(c.Shows, position, position+1)
-			}
-			c.Shows = slices.Insert(c.Shows, position, show)
-		}
-		if position > 0 {
-			c.Shows[position-1].MarkEnded()
-		}
-		c.NextIndex, hasChanged = max(c.NextIndex, show.Next), true
-	}
-	return hasChanged
-}
-
-// Merge returns the later of two copies of a catalog, with the earlier shows and the more complete figures of the other. It reuses both.
+// Merge returns the later of two copies of a catalog, with the earlier shows, the uploads and the more complete figures of the other. It reuses both.
 func Merge(own, other *Catalog) *Catalog {
 	if other.Compare(own.Position) > 0 {
 		own, other = other, own
@@ -353,6 +340,7 @@ func Merge(own, other *Catalog) *Catalog {
 	for _, show := range other.Shows {
 		if known := ownShows[show.ID]; known != nil {
 			known.Audience.Merge(show.Audience)
+			known.mergeProgress(show)
 		} else if own.IsPartial && (len(own.Shows) == 0 || show.Next <= own.Shows[0].First) {
 			show.MarkEnded()
 			earlier = append(earlier, show)

@@ -42,6 +42,8 @@ type Timeline struct {
 	// DiscontinuityCount counts the discontinuities before the first segment, and HasExpired is true once one was dropped.
 	DiscontinuityCount int  `json:"discontinuity_count,omitempty"`
 	HasExpired         bool `json:"has_expired,omitempty"`
+	// FormerID is that of the show from which SplitShow has taken the segments. Its files may have their slots.
+	FormerID string `json:"former_id,omitempty"`
 	// End is the position after the last frame, and EndTime its capture time.
 	End     time.Duration `json:"end"`
 	EndTime time.Time     `json:"end_time"`
@@ -177,7 +179,7 @@ func (t *Timeline) isContinuedBy(record *media.IndexRecord, rules Rules) bool {
 	switch excess := t.End - firstPosition - maxShowDuration; {
 	case t.HasEndEntry, !entry.Hold && (excess > 0 && top.Keyframe || excess > MaxSegmentDuration):
 		return false
-	case media.GenerationOf(entry.Index) == t.Generation:
+	case media.GenerationOf(entry.Index) == t.Generation, rules.isOfLatestShow:
 		return true
 	case record.FindSession() == t.Session:
 		return silence < media.BacklogReach

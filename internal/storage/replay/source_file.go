@@ -44,12 +44,18 @@ func IndexNALUnits(segment []byte) NALUnits {
 }
 
 // BuildSourceFile returns the source file of an Input from LoadAll. It refers to the earlier results of BuildSegment.
-func (i *Input) BuildSourceFile() []byte {
+func (i *Input) BuildSourceFile() []byte { return encodeSourceFile(i.listOwnSlots(), i.writtenFrames) }
+
+// BuildStandaloneSourceFile is BuildSourceFile without references, so it is valid with any transport streams.
+func (i *Input) BuildStandaloneSourceFile() []byte { return encodeSourceFile(i.listOwnSlots(), nil) }
+
+// listOwnSlots returns the loaded slots of the segment's own entries that are not empty.
+func (i *Input) listOwnSlots() map[media.PartKey]Slot {
 	slots := maps.Clone(i.slots)
 	maps.DeleteFunc(slots, func(key media.PartKey, slot Slot) bool {
 		return slot.Payload == nil || !containsIndex(i.plan.Entries, key.Index)
 	})
-	return encodeSourceFile(slots, i.writtenFrames)
+	return slots
 }
 
 func encodeSourceFile(slots map[media.PartKey]Slot, writtenFrames map[*byte]bool) []byte {
@@ -119,6 +125,17 @@ func DecodeSourceFile(content []byte) (*SourceFile, error) {
 func (f *SourceFile) HasEntry(index uint64) bool {
 	_, found := f.slots[sourceKey{media.TrackIndex, index}]
 	return found
+}
+
+// ListRecords returns the records of the file's entries. It omits a damaged one.
+func (f *SourceFile) ListRecords() (records []*media.IndexRecord) {
+	for _, index := range f.Indexes {
+		payload, _ := f.ReadPart(media.TrackIndex, index, func() (NALUnits, error) { return nil, nil }) // An error gives no payload.
+		if record, err := media.DecodeIndexRecord(payload); err == nil {
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 // ErrDamaged reports archived files that do not give the payload that was saved.

@@ -1,0 +1,62 @@
+package shows
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// knownRecord is the last record of a channel that a replica has seen. It outlasts the registry's, which the next channel with the ID replaces.
+type knownRecord struct {
+	Generation uint32   `json:"generation"`
+	Replicas   []string `json:"replicas"`
+	// DeletedAt is zero if the record was not a tombstone.
+	DeletedAt time.Time `json:"deleted_at,omitzero"`
+}
+
+// getRecord returns the channel's record. That of a deleted channel has only its last generation and replicas, and its deletion as EndedAt.
+func (c *channel) getRecord() *cluster.Channel {
+	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
+	if record.Revision > 0 && newChannelKey(&record) == c.key {
+		if c.observeRecord(&record); !record.Deleted {
+			return &record
+		}
+	}
+	tombstone, known, deletion := &cluster.Channel{ID: c.key.ID, Deleted: true}, c.knownRecord.Load(), record.LastDeletion
+	if deletion == nil || deletion.Generation < c.key.FirstGeneration {
+		return tombstone
+	}
+	// deletion may be that of a later channel, so its generation says nothing about this one.
+	tombstone.Generation, tombstone.Replicas, tombstone.EndedAt = c.key.FirstGeneration, deletion.Replicas, deletion.Time
+	if known != nil {
+		if tombstone.Generation, tombstone.Replicas = known.Generation, known.Replicas; !known.DeletedAt.IsZero() {
+			tombstone.EndedAt = known.DeletedAt
+		}
+	}
+	return tombstone
+}
+
+// observeRecord takes a record or a tombstone of this channel from the directory.
+func (c *channel) observeRecord(record *cluster.Channel) {
+	seen := knownRecord{Generation: record.Generation, Replicas: record.Replicas}
+	if record.Deleted && record.LastDeletion != nil {
+		seen.DeletedAt = record.LastDeletion.Time
+	}
+	if known := c.knownRecord.Load(); known == nil || known.Generation != seen.Generation || !known.DeletedAt.Equal(seen.DeletedAt) || !slices.Equal(known.Replicas, seen.Replicas) {
+		c.knownRecord.Store(&seen)
+	}
+}
+
+// mergeKnownRecord takes that of a peer, which may be nil, if it is later.
+func (c *channel) mergeKnownRecord(other *knownRecord) {
+	if known := c.knownRecord.Load(); other != nil && (known == nil || known.DeletedAt.IsZero() && (!other.DeletedAt.IsZero() || other.Generation > known.Generation)) {
+		c.knownRecord.CompareAndSwap(known, other)
+	}
+}
+
+// isOwnIndex reports whether index precedes the next channel with the ID.
+func isOwnIndex(record *cluster.Channel, index uint64) bool {
+	return media.GenerationOf(index) <= record.Generation
+}

@@ -1,0 +1,51 @@
+package shows
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
+)
+
+func TestArchiveDirectoryThatIsNotMountedTakesNoFile(t *testing.T) {
+	volume := filepath.Join(t.TempDir(), "archive")
+	location := "file://" + volume
+	running := servicetest.Start(t, servicetest.Options{
+		Nodes:     []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}, {Name: "b", Role: cluster.RoleRegional, Region: "b"}, {Name: "c", Role: cluster.RoleRegional, Region: "c"}},
+		Configure: func(node *config.Node) { node.Archive = location },
+	})
+	restart := func(name string) *channel {
+		service, err := New(running.Restart(name).Environment, emptyLog{})
+		require.NoError(t, err)
+		return service.requireChannel(channelKey{ID: "ch0"})
+	}
+	putFile := func(c *channel, name string) error {
+		return c.putFile(t.Context(), fileVersions{}, "show", name, []byte("1"))
+	}
+
+	first := restart("a")
+	require.NoError(t, putFile(first, "first"))
+	require.NoError(t, os.Rename(volume, volume+".unmounted"))
+	require.NoError(t, os.Mkdir(volume, 0o755))
+
+	restarted, informed, upgraded := restart("a"), restart("b"), restart("c")
+	informed.service.setPeerSettings("a", first.service.describeSettings())
+	// The disk of release 5237dcef has only its catalogs.
+	upgraded.catalog.Shows = []*catalog.Show{{HasEnded: true}}
+	_, err := upgraded.save(t.Context())
+	require.NoError(t, err)
+	for _, c := range []*channel{first, restarted, informed, restart("c")} {
+		require.ErrorContains(t, putFile(c, "second"), "mount its volume")
+		_, err := c.fetchFile(t.Context(), "show", "first")
+		require.ErrorContains(t, err, "mount its volume")
+	}
+
+	location = "file://" + t.TempDir()
+	require.NoError(t, putFile(restart("c"), "second"), "a changed setting names a new archive")
+}
