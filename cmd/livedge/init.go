@@ -22,9 +22,10 @@ func init() {
 their hosts. Copy a node's directory to its host and run
 "livedge node --config DIRECTORY/node.yaml" there. Run again on the same output
 directory, init keeps the certificate authority, the secrets, and each node's host,
-ports and node.yaml, and issues new certificates. An api-token, playback-key or
-ca.pem that was edited anywhere in the output directory replaces the other copies
-there. A deleted copy is restored from the others.`,
+ports and node.yaml, and issues new certificates. It adds archive, transcode_cores
+and --expose-admin to a node.yaml that lacks them, and refuses one that has another
+value. An api-token, playback-key or ca.pem that was edited anywhere in the output
+directory replaces the other copies there. A deleted copy is restored from the others.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			layout, err := topology.Load(arguments[0])
@@ -49,6 +50,9 @@ there. A deleted copy is restored from the others.`,
 			fmt.Fprintln(table, "NODE\tPEER ADDRESS\tDIRECTORY")
 			for _, node := range deployment.Nodes {
 				fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.PeerAddress, filepath.Dir(node.ConfigFile))
+			}
+			for _, change := range deployment.Changes {
+				fmt.Fprintf(table, "Set %s. Apply that on the node's host, and restart the node.\n", change)
 			}
 			fmt.Fprintf(table, "\nThe API token is in %s. Keep %s off the nodes.\n",
 				filepath.Join(outputDirectory, provision.APITokenFile), filepath.Join(outputDirectory, provision.CAKeyFile))

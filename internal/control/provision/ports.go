@@ -25,6 +25,9 @@ const (
 	ListenerAdmin   Listener = 9090
 )
 
+// loopbackHost is that of an admin address that is not exposed.
+const loopbackHost = "127.0.0.1"
+
 // PortAssigner returns the port of a node's listener.
 type PortAssigner func(node topology.Node, listener Listener) int
 
@@ -38,13 +41,28 @@ func (t portTable) assignPort(node topology.Node, listener Listener) int {
 	if t[node.Host] == nil {
 		t[node.Host] = map[int]string{}
 	}
-	owner := node.Name + "/" + strconv.Itoa(int(listener))
+	owner := formatOwner(node, listener)
 	for port := int(listener); ; port++ {
 		if current := t[node.Host][port]; current == "" || current == owner {
 			t[node.Host][port] = owner
 			return port
 		}
 	}
+}
+
+// wasAssignedElsewhere reports whether the listener of node has had port on a host that the node has left.
+func (t portTable) wasAssignedElsewhere(node topology.Node, listener Listener, port string) bool {
+	number, _ := strconv.Atoi(port) // No listener has port 0.
+	for host, owners := range t {
+		if host != node.Host && owners[number] == formatOwner(node, listener) {
+			return true
+		}
+	}
+	return false
+}
+
+func formatOwner(node topology.Node, listener Listener) string {
+	return node.Name + "/" + strconv.Itoa(int(listener))
 }
 
 // CountPorts returns the number of ports that Write assigns to nodes.
@@ -77,7 +95,7 @@ func assignRequiredAddresses(topologyNode topology.Node, assignPort PortAssigner
 	assignAddress := func(listener Listener) string { return assignPort.formatAddress(topologyNode, listener) }
 	node := Node{Node: topologyNode.Node}
 	node.PeerAddress = assignAddress(ListenerPeer)
-	node.AdminAddress = "127.0.0.1:" + strconv.Itoa(assignPort(topologyNode, ListenerAdmin))
+	node.AdminAddress = loopbackHost + ":" + strconv.Itoa(assignPort(topologyNode, ListenerAdmin))
 	if node.Role != cluster.RoleEdge {
 		node.APIURL = "http://" + assignAddress(ListenerAPI)
 	}

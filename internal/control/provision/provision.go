@@ -60,6 +60,8 @@ type Options struct {
 type Deployment struct {
 	APIToken string
 	Nodes    []Node
+	// Changes describes each setting that Write has applied to an existing configuration file.
+	Changes []string
 }
 
 // Node is a member and its files.
@@ -81,8 +83,16 @@ func Write(options Options) (*Deployment, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	retentions, err := selectRetentions(options)
+	configs, err := loadKeptConfigs(options)
 	if err != nil {
+		return nil, err
+	}
+	retentions := selectRetentions(options, configs)
+	if !options.SeparateMachines {
+		configs = nil
+	}
+	newNodeOptions := options
+	if newNodeOptions.Archive, err = selectArchive(options, configs); err != nil {
 		return nil, err
 	}
 	copies, err := loadSharedCopies(options.Directory)
@@ -122,12 +132,20 @@ func Write(options Options) (*Deployment, error) {
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)
 	}
+	for index, declared := range options.Nodes {
+		if kept := configs[declared.Name]; kept != nil {
+			if err := kept.applyOptions(options, &deployment.Nodes[index], declared, ports); err != nil {
+				return nil, err
+			}
+			deployment.Changes = append(deployment.Changes, kept.changes...)
+		}
+	}
 	if err := errors.Join(writeMembersFile(options, membership), writeJSON(portsPath, ports)); err != nil {
 		return nil, err
 	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
-		err := writeNode(options, authority, copies, node, options.Nodes[index], retentions[node.Name])
+		err := writeNode(newNodeOptions, authority, copies, node, options.Nodes[index], retentions[node.Name], configs[node.Name])
 		if err == nil {
 			err = writeMember(node, options.Nodes[index].SiteLimits, options.RoundTrips, fingerprints)
 		}
@@ -162,8 +180,8 @@ func validateHost(node topology.Node) error {
 	return nil
 }
 
-// writeNode writes the directory of node and sets its paths.
-func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node, retention time.Duration) error {
+// writeNode writes the directory of node and sets its paths. kept is nil for a new configuration file.
+func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, node *Node, declared topology.Node, retention time.Duration, kept *keptConfig) error {
 	host := declared.Host
 	directory := filepath.Join(options.Directory, nodesDirectory, node.Name)
 	settings := config.Default()
@@ -202,9 +220,8 @@ func writeNode(options Options, authority *pki.Authority, copies *sharedCopies, 
 	if err != nil {
 		return err
 	}
-	// An operator edits the configuration of a real machine.
-	if edited, err := os.ReadFile(node.ConfigFile); err == nil && options.SeparateMachines {
-		content = edited
+	if kept != nil {
+		content = kept.content
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, "certificate.pem"), pair.CertificatePEM, 0o644),

@@ -2,9 +2,6 @@ package provision
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -13,22 +10,18 @@ import (
 
 // selectRetentions returns the retention of each node: that of its existing configuration, or for a
 // new node the longest of the regional nodes, so that it deletes no history that it takes over.
-func selectRetentions(options Options) (map[string]time.Duration, error) {
+func selectRetentions(options Options, configs map[string]*keptConfig) map[string]time.Duration {
 	retentions := map[string]time.Duration{}
 	var longest time.Duration
 	for _, node := range options.Nodes {
-		settings := config.Default()
-		if err := config.DecodeFile(filepath.Join(options.Directory, nodesDirectory, node.Name, configFile), &settings); errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if retentions[node.Name] = settings.Retention; node.Role == cluster.RoleRegional {
-			longest = max(longest, settings.Retention)
+		if kept := configs[node.Name]; kept != nil {
+			if retentions[node.Name] = kept.settings.Retention; node.Role == cluster.RoleRegional {
+				longest = max(longest, kept.settings.Retention)
+			}
 		}
 	}
 	for _, node := range options.Nodes {
 		retentions[node.Name] = cmp.Or(retentions[node.Name], longest, config.Default().Retention)
 	}
-	return retentions, nil
+	return retentions
 }
