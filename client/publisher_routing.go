@@ -104,7 +104,9 @@ func (p *Publisher) reportStandbys() {
 		return cmp.Compare(a.minRoundTrip/roundTripResolution, b.minRoundTrip/roundTripResolution)
 	})
 	for _, link := range p.links {
-		if link != p.active && link.route.SelfURL != "" && link.roundTrip-link.minRoundTrip < maxQueueDelay {
+		// The queue of a bottleneck that all paths share is empty at times, so one prompt ping does not show a free path.
+		sharesBottleneck := !p.lateSince.IsZero() && link.queuedAt.After(p.lateSince)
+		if link != p.active && link.route.SelfURL != "" && link.roundTrip-link.minRoundTrip < maxQueueDelay && !sharesBottleneck {
 			urls = append(urls, link.route.SelfURL)
 		}
 	}
@@ -207,7 +209,7 @@ func (p *Publisher) sendFirstStart() {
 
 // sendStart begins or resumes the session at p.active.
 func (p *Publisher) sendStart() {
-	origin, isUplinkSlow := p.active, p.observeOriginChange(time.Now())
+	origin, isUplinkSlow := p.active, p.observeOriginChange(time.Now()) || p.backlog.isVideoStarved()
 	p.resetTakeover(time.Now())
 	p.backlog.requireKeyframes()
 	p.queueDiscards(p.backlog.discardUndecodable(nil))

@@ -109,6 +109,11 @@ func (b *backlog) measureVideoDelay() (delay time.Duration) {
 	return delay
 }
 
+// isVideoStarved reports whether the path has carried audio for maxLiveLag longer than any video, so that it is too narrow for a full window.
+func (b *backlog) isVideoStarved() bool {
+	return b.tracks[TrackAudio].savedCount > 0 && b.measureVideoDelay()-b.measureAudioDelay() > maxLiveLag
+}
+
 // observeOriginChange reports whether audio is late at this change of origin and was at
 // a recent previous one. The host's own uplink is then the likely cause.
 func (p *Publisher) observeOriginChange(now time.Time) (isUplinkSlow bool) {

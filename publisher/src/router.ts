@@ -5,6 +5,7 @@ import { convertRefusal, PublishError } from "./errors";
 import { CLAIM_ALL_DELAY, Link, type LinkOwner, PONG_TIMEOUT, STANDBY_PING_INTERVAL } from "./link";
 import {
   type Acknowledgement,
+  AUDIO_TRACK,
   ClaimReason,
   CONTROL_LANE,
   compareTerms,
@@ -15,7 +16,7 @@ import {
   type Term,
   VIDEO_LANE,
 } from "./protocol";
-import { Sender } from "./sender";
+import { MAX_LIVE_LAG, Sender } from "./sender";
 import { TAKEOVER_DELAY, Takeover } from "./takeover";
 import { MAINTENANCE_INTERVAL, MAX_QUEUE_DELAY, MIN_VIDEO_WINDOW, VideoWindow } from "./window";
 
@@ -194,11 +195,12 @@ export class Router implements LinkOwner {
   private reportStandbys(): void {
     const getRank = ({ state }: Link) => Math.floor(state.minRoundTrip / ROUND_TRIP_RESOLUTION);
     this.links.sort((a, b) => getRank(a) - getRank(b));
-    const urls = this.links.flatMap(({ state }) =>
-      state !== this.active?.state && state.route && state.roundTrip - state.minRoundTrip < MAX_QUEUE_DELAY
-        ? state.route.selfUrl
-        : [],
-    );
+    // The queue of a bottleneck that all paths share is empty at times, so one prompt ping does not show a free path.
+    const isFree = ({ state }: Link) =>
+      state.roundTrip - state.minRoundTrip < MAX_QUEUE_DELAY && state.queuedAt <= (this.takeover.lateSince ?? Infinity);
+    const urls = this.links
+      .filter((link) => link !== this.active && isFree(link))
+      .flatMap(({ state }) => state.route?.selfUrl ?? []);
     if (this.active && urls.join() !== this.active.state.reportedStandbys) {
       this.active.state.reportedStandbys = urls.join();
       this.active.send(CONTROL_LANE, { type: "standbys", urls });
@@ -286,7 +288,10 @@ export class Router implements LinkOwner {
     const [{ backlog }, { state }] = [this, origin];
     // If audio was also late at a recent previous change, the host's own uplink is the likely cause.
     const isLate = this.term !== undefined && backlog.measureAudioDelay() >= TAKEOVER_DELAY;
-    const isUplinkSlow = isLate && now - this.lateChangeAt < SLOW_UPLINK_WINDOW + this.takeover.dwell;
+    // A path that has carried audio for much longer than any video is narrow too.
+    const isVideoStarved =
+      backlog.getQueue(AUDIO_TRACK).savedCount > 0 && backlog.measureVideoDelay() - backlog.measureAudioDelay() > MAX_LIVE_LAG;
+    const isUplinkSlow = isVideoStarved || (isLate && now - this.lateChangeAt < SLOW_UPLINK_WINDOW + this.takeover.dwell);
     this.lateChangeAt = isLate ? now : -Infinity;
     this.takeover = new Takeover(now, this.takeover);
     this.hasChangedGeneration ||= this.term !== undefined && this.term.generation !== term.generation;

@@ -16,7 +16,7 @@ import { MIN_VIDEO_WINDOW } from "./window";
 /** The size at which a sender stops adding messages to one write of the control lane. */
 export const MAX_BATCH_SIZE = 32 << 10;
 /** How long a frame may wait before it is of no use to viewers, and later frames overtake it. */
-const MAX_LIVE_LAG = 2000;
+export const MAX_LIVE_LAG = 2000;
 /** The wait of the first frames that are then sent live. */
 const RESUME_LAG = 200;
 /** The size at which a request for credit covers no further frame. */

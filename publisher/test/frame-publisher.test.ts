@@ -70,6 +70,31 @@ test("a new origin gets the unacknowledged frames unchanged and live", async (co
   await finish();
 });
 
+test("a standby that had a queue while video is late is not reported", async (context) => {
+  const { cluster, run } = await startShow(context);
+  await run(3000);
+  cluster.starvesVideo = true;
+  await run(2000);
+  assert.equal(cluster.standbyCount, 2);
+  cluster.silentUrls.add("ws://b");
+  await run(500);
+  cluster.silentUrls.delete("ws://b");
+  await run(5000);
+  assert.equal(cluster.standbyCount, 1);
+});
+
+test("the origin after starved video starts with the smallest video window", async (context) => {
+  const { cluster, run } = await startShow(context);
+  await run(3000);
+  cluster.starvesVideo = true;
+  await run(3500);
+  cluster.moveOrigin("ws://b");
+  await run(STEP);
+  cluster.unsavedVideoBytes = 0;
+  await run(2 * STEP);
+  assert.ok(cluster.unsavedVideoBytes < 8000, `${cluster.unsavedVideoBytes} bytes of video in the first round trip`);
+});
+
 test("a silent origin is replaced by a claim within 2 s", async (context) => {
   const { cluster, publisher, run, finish } = await startShow(context);
   await run(2000);

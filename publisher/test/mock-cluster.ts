@@ -41,6 +41,11 @@ export class MockCluster {
   /** The traffic of these nodes waits. */
   readonly silentUrls = new Set(["ws://down"]);
   losesAcknowledgements = false;
+  /** Fragments are only counted in unsavedVideoBytes. */
+  starvesVideo = false;
+  unsavedVideoBytes = 0;
+  /** The number of URLs in the latest Standbys. */
+  standbyCount = 0;
   generation = 2;
   clockOffset = 1.8e15;
   /** The header of each frame that has arrived, without is_backlog. */
@@ -135,6 +140,10 @@ export class MockCluster {
     if (type === 1) {
       socket.lane = first;
       this.sendRoute(socket);
+    } else if (type === 10 && this.starvesVideo) {
+      this.unsavedVideoBytes += body.length;
+    } else if (type === 13) {
+      this.standbyCount = first;
     } else if (type === 4) {
       this.send(socket, 5, first, 2 * (this.clockOffset + 1000 * this.now));
     } else if (type === 6 && (!this.originUrl || this.silentUrls.has(this.originUrl))) {

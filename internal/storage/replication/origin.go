@@ -39,6 +39,8 @@ type originState struct {
 	unsaved []*pendingRecord
 	// progressAt is when an entry was last saved or unsaved stopped being empty.
 	progressAt, resendAt time.Duration
+	// entryRelay is the follower that last forwarded entries to the other one, or nil.
+	entryRelay *peer
 	// connectedAt is when a follower was last heard, or none was needed.
 	connectedAt time.Duration
 
@@ -250,12 +252,9 @@ func (s *stream) tickOrigin() {
 
 // sendEntry sends a proposed entry to the followers. Each that answers gets one copy at
 // PriorityEntry, and any other copy uses only what live media leaves of its link.
-// Links that are all down to audio probably share a bottleneck, which only one copy crosses.
+// Links that all shed video probably share a bottleneck, which only one copy crosses.
 func (s *stream) sendEntry(entry *pendingRecord) {
-	var relay *peer
-	if !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent || !other.AudioOnly }) {
-		relay = slices.MinFunc(s.peers, comparePeers)
-	}
+	relay := s.selectEntryRelay()
 	for position, other := range s.peers {
 		message := s.buildAccept(entry, PriorityRedundantEntry)
 		if entry.urgentPeers[position] != other && !other.Silent && (relay == nil || other == relay) {

@@ -31,6 +31,7 @@ type allocator struct {
 	loweredAt, settledAt, timelyAt time.Duration
 	// lowestBacklogBytes wait in the first band while the cutoff admits no higher rendition.
 	lowestBacklogBytes float64
+	backoff            raiseBackoff
 }
 
 func newAllocator() allocator {
@@ -52,7 +53,7 @@ func (a *allocator) shedsLiveMedia() bool { return a.cutoff < liveBands*bandBuck
 // update moves the cutoff, and reports whether queued messages must be dropped. It falls only when a backlog
 // shows that the admitted demand does not fit, so a short dip of the budget or a keyframe sheds nothing.
 func (a *allocator) update(now time.Duration, budget float64, hasDrained bool, outboxes *[laneCount]outbox) bool {
-	previousLimit, backlog := a.limit, time.Duration(0)
+	previousCutoff, previousLimit, backlog := a.cutoff, a.limit, time.Duration(0)
 	// Audio that arrives later is sent first.
 	videoRate := max(budget-a.measureEssentialRate(), budget*(1-utilization))
 	if a.lowestBacklogBytes = 0; a.cutoff <= bucketCount {
@@ -77,11 +78,15 @@ func (a *allocator) update(now time.Duration, budget float64, hasDrained bool, o
 		}
 	}
 	if a.isShedding() && backlog < targetBacklog/4 && now-a.loweredAt > raiseDelay {
-		cutoff := a.findCutoff(utilization * budget)
+		admittedRate := a.measureRateBelow(a.cutoff)
+		cutoff := a.findCutoff(admittedRate + (utilization*budget-admittedRate)/(1+a.backoff.getMargin(now)))
 		if now < a.settledAt && cutoff < bandBuckets {
 			cutoff = min(cutoff, bucketCount)
 		}
 		a.cutoff = max(a.cutoff, cutoff)
+	}
+	if a.cutoff != previousCutoff {
+		a.backoff.observeChange(now, a.measureRateBelow(previousCutoff), a.measureRateBelow(a.cutoff))
 	}
 	if a.limit = max(min(a.limit, bandBuckets), a.cutoff); now-a.loweredAt > gracePeriod {
 		a.limit = a.cutoff

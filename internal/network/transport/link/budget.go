@@ -72,6 +72,10 @@ func (b *budget) needsPadding(demand *allocator) bool {
 	return demand.cutoff < bandBuckets && b.total.Rate() < b.ceiling
 }
 
+// mayFill reports whether a link that needs padding sends it, or Bulk in its place. A drain that
+// does not lower the queue has neither, because even the lowest rate would take that room from audio.
+func (b *budget) mayFill(now time.Duration) bool { return !b.total.IsStalled(now) }
+
 // hasSpareCapacity reports that nothing suggests a limit of the path.
 func (b *budget) hasSpareCapacity(demand *allocator) bool {
 	return b.total.Rate() >= b.ceiling && !demand.isShedding() && b.estimator.Congestion < ackInterval && !b.estimator.HasLossBurst
@@ -114,7 +118,7 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	limit := b.ceiling
 	if demand.isShedding() {
 		// Padding need not show more room than all the demand takes.
-		limit = min(limit, max(maxProbeRatio*demand.measureTotalRate(), b.total.Rate()))
+		limit = min(limit, max((maxProbeRatio+demand.backoff.getMargin(now))*demand.measureTotalRate(), b.total.Rate()))
 	}
 	bulkDelay := b.bulk.Advance(now, elapsed, roundTrip, bulkLimit, 0)
 	if pathDelay := b.total.Advance(now, elapsed, roundTrip, limit, demand.measureEssentialRate()); pathDelay > 0 {
@@ -139,13 +143,15 @@ func (b *budget) findHeadroom(now time.Duration) float64 {
 }
 
 // findGrantTime returns the time from which a datagram of class may be sent.
-func (b *budget) findGrantTime(class Class, demand *allocator) time.Duration {
+func (b *budget) findGrantTime(now time.Duration, class Class, demand *allocator) time.Duration {
 	if class <= Audio {
 		return b.essentialPacer.ReadyAt()
 	}
 	grantAt := max(b.totalPacer.ReadyAt(), b.burstPacer.ReadyAt(), b.heldUntil)
 	if class == Bulk && !b.needsPadding(demand) {
 		return max(grantAt, b.bulkPacer.ReadyAt())
+	} else if class == Bulk && !b.mayFill(now) {
+		return Never
 	}
 	return grantAt
 }

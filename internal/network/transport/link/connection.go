@@ -235,21 +235,21 @@ func (c *connection) findGrantTime(now time.Duration, index lane) time.Duration 
 		return Never
 	}
 	if index != laneCall {
-		return c.budget.findGrantTime(laneClasses[index], &c.link.demand)
+		return c.budget.findGrantTime(now, laneClasses[index], &c.link.demand)
 	}
 	for other := laneVideo; other < laneBulk; other++ {
 		if c.link.outboxes[other].pendingBytes > 0 {
 			return c.budget.callPacer.ReadyAt()
 		}
 	}
-	return min(c.budget.callPacer.ReadyAt(), c.budget.findGrantTime(Bulk, &c.link.demand))
+	return min(c.budget.callPacer.ReadyAt(), c.budget.findGrantTime(now, Bulk, &c.link.demand))
 }
 
 // findDataTime returns when the next datagram with a message or padding is due.
 func (c *connection) findDataTime(now time.Duration) time.Duration {
 	l, due, pendingBytes := c.link, Never, 0
 	if c.budget.needsPadding(&l.demand) {
-		due = c.findGrantTime(now, laneVideo)
+		due = c.findGrantTime(now, laneBulk)
 	}
 	for index := range laneCount {
 		if l.outboxes[index].pendingBytes > 0 {
@@ -294,7 +294,7 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 	l, start := c.link, len(buffer)
 	var isGranted [laneCount]bool
-	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, laneVideo)
+	isPadded := c.budget.needsPadding(&l.demand) && now >= c.findGrantTime(now, laneBulk)
 	hasData := isPadded
 	for index := range laneCount {
 		source := &l.outboxes[index]

@@ -102,6 +102,20 @@ func (d *demandMeter) measureTotalRate() float64 {
 	return sum / d.totalTime
 }
 
+// measureRateBelow returns the demand that cutoff admits.
+func (d *demandMeter) measureRateBelow(cutoff int) float64 {
+	sum, level := d.essentialSum, cutoff/bucketCount
+	for _, levelSum := range d.levelSums[:level] {
+		sum += levelSum
+	}
+	if level < levelCount && d.bucketSums[level] != nil {
+		for _, bucketSum := range d.bucketSums[level][:cutoff%bucketCount] {
+			sum += bucketSum
+		}
+	}
+	return sum / d.totalTime
+}
+
 // findCutoff returns the first bucket whose demand does not fit into rate.
 func (d *demandMeter) findCutoff(rate float64) int {
 	remaining := max(rate*d.totalTime-d.essentialSum, 0)

@@ -41,6 +41,8 @@ type workload struct {
 	// stops are the parts that the link refused after one that it took, and withheldAt is the last time that any was not.
 	stops      []part
 	withheldAt time.Duration
+	// omitsAudio is for a follower that gets the entries from the other follower.
+	omitsAudio bool
 }
 
 func (n *network) startWorkload(roundTrip time.Duration, configure ...func(*Config)) *workload {
@@ -75,7 +77,9 @@ func (w *workload) addChannels(count int, renditions []float64) {
 		key, index, isShed := uint16(n.random.Uint32()), n.random.IntN(keyframeParts), make([]bool, len(renditions))
 		insideAt := make([]time.Duration, len(renditions))
 		n.repeat(n.now+time.Duration(n.random.Int64N(int64(partDuration))), partDuration, func() {
-			w.offer(Message{Class: Audio}, audioPartBytes)
+			if !w.omitsAudio {
+				w.offer(Message{Class: Audio}, audioPartBytes)
+			}
 			index++
 			scale, isKeyframe := (0.75+n.random.Float64()/2)*keyframeParts/(keyframeParts-1+keyframeRatio), index%keyframeParts == 0
 			if isKeyframe {
