@@ -26,6 +26,6 @@ A first version of the test dropped only an entry's first proposal. Its retry ar
 
 Reading the chunks' end from the chunk logs was rejected too. With `immediate`, the lost origin may be the only replica that had them.
 
-**Cost.** A new session or a jump within 1 s of the inherited timeline follows up to 1.2 s of hold, where it had none or 0.6 s. Stock players can be that much later, and the show is `reconnecting` for those entries. A push entry grows by 1 to 5 bytes for each track. An edge of 5237dcef can release one chunk beyond the limit.
+**Cost.** A new session or a jump within 1 s of the inherited timeline follows up to 1.2 s of hold, where it had none or 0.6 s. Stock players can be that much later, and the show is `reconnecting` for those entries. With real processes, a crash of the origin and its host, and a new host 0, 0.3, 0.7 and 1.2 s later, a Go viewer held for 0.98, 1.31, 1.70 and 1.54 s, against 0.32, 0.61, 1.01 and 1.53 s with 5237dcef (means of two runs). Its delay rose to 1.35 s and was back within 6 s. In the last case it skips the holds. A player that always skipped holds once later audio has arrived would avoid this cost. A push entry grows by 1 to 5 bytes for each track. An edge of 5237dcef can release one chunk beyond the limit.
 
 **Tests.** `TestReleasedPositionBelongsToOneFrame` (231 of 1,000 seeds before, 0 after), `TestCutsReturnToFramesWhenVideoStartsBetweenTwoCuts` (11 of 60 cases before), `TestFramesOfOverlappingResponsesAreReportedOnce` (106 of 200 seeds without the numbers in entries) and `player/test/frame-identity.test.ts`.

@@ -3,8 +3,8 @@ import { AudioLag } from "./audio-lag.js";
 import { SILENCE_TIMEOUT } from "./failover.js";
 import { MAX_TARGET } from "./pacer.js";
 import { PART_DURATION } from "./planner.js";
-import { GENERATION_SIZE, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
-import { type AudioSpan, type Span, trimAudio } from "./span.js";
+import { type FrameNumbers, GENERATION_SIZE, TRACK_AUDIO, TRACK_ENTRIES } from "./protocol.js";
+import { type AudioSpan, findKnownAudioEnd, type Span, trimAudio } from "./span.js";
 import { EMPTY_INIT, MIN_LIVE_CHUNK_IDLE, MIN_LIVE_IDLE, type Stream } from "./stream.js";
 import type { Viewer, ViewerOptions } from "./viewer.js";
 
@@ -33,6 +33,8 @@ export class AudioReceiver {
   /** The edge that delivered the last audio. */
   edgeUrl: string;
   readonly lag: AudioLag;
+  /** The latest frames of the host that have arrived. */
+  #numbers: FrameNumbers | undefined;
   /** The first part to play. Earlier ones are requested only for their events. */
   readonly #firstIndex: number;
 
@@ -76,7 +78,7 @@ export class AudioReceiver {
     const { source, playout, onEnd } = this.options;
     const isNewIndex = span.index >= this.nextIndex;
     const isNewPart = isNewIndex && !span.chunk;
-    const frames = trimAudio(span, this.end);
+    const frames = trimAudio(span, findKnownAudioEnd(span, this.end, this.#numbers));
     const isFirstCopy = isNewPart || frames !== undefined;
     const isLate = stream.state?.degraded === true && source.clock.measureAge(now, span.captureTime) > MAX_TARGET;
     const hasWaited = span.chunk ? stream.meter.idle >= MIN_LIVE_CHUNK_IDLE : now - stream.audioTime >= MIN_LIVE_IDLE;
@@ -114,7 +116,7 @@ export class AudioReceiver {
   }
 
   #add(now: number, span: AudioSpan): void {
-    this.end = span.end;
+    [this.end, this.#numbers] = [span.end, span.numbers ?? this.#numbers];
     this.lag.observe(now, span);
     if (span.chunk) this.nextPosition = span.chunk.nextPosition;
     if (span.chunk || span.index >= this.#firstIndex) this.options.playout.addAudio(now, span);
