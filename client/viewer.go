@@ -53,7 +53,11 @@ type Viewer struct {
 	// receivedBytes counts the bytes of all connections, which share the last mile.
 	// readTime is when the last of them arrived.
 	receivedBytes, readTime atomic.Int64
-	goroutines              sync.WaitGroup
+	// servedBytes is receivedBytes without hedges and probes.
+	servedBytes atomic.Int64
+	// pipelineLimit is the number of requests that an LL-HLS connection may have outstanding, or 0 for any.
+	pipelineLimit atomic.Int32
+	goroutines    sync.WaitGroup
 
 	// mutex guards the remaining fields, and serializes the callbacks.
 	mutex sync.Mutex
@@ -67,6 +71,7 @@ type Viewer struct {
 	clock   playout.Clock
 	buffer  playout.Buffer
 	ladder  ladder.Ladder
+	path    ladder.PathMonitor
 	hedger  failover.Hedger
 	route   viewerRoute
 	streams streamSet
@@ -211,6 +216,7 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		if v.checkStalledTransfer(now) {
 			next = now + busyTickInterval
 		}
+		v.checkPath(now)
 		v.checkLiveness(now)
 		v.applyPendingMove(now)
 		v.reconcileStreams(now)

@@ -15,6 +15,7 @@ import (
 func testAdaptation(t *testing.T, test func(*testing.T, *viewing, *mockEdge)) {
 	testChunks(t, func(t *testing.T, v *viewing) {
 		v.show.edges["a"].adapts, v.initialBandwidth = true, 20_000_000
+		v.show.edges["a"].sessionRoundTrip = time.Second
 		v.createViewer(v.protocol)
 		test(t, v, v.show.edges["a"])
 	})
@@ -54,14 +55,23 @@ func TestViewerReportsTheVideoThatItMissedOnAudioOnly(t *testing.T) {
 }
 
 func TestViewerStepsDownByItselfBehindAProxy(t *testing.T) {
+	testStepDownBehindAProxy(t, 0, 1500*time.Millisecond)
+}
+
+func TestViewerStepsDownByItselfBehindAProxyThatTheRoundTripsHide(t *testing.T) {
+	testStepDownBehindAProxy(t, time.Second, 2*time.Second)
+}
+
+func testStepDownBehindAProxy(t *testing.T, sessionRoundTrip, maxGap time.Duration) {
 	for mbps, expected := range map[float64]client.Rung{1.6: 1, 0.8: 2, 0.2: client.RungAudioOnly} {
-		testAdaptation(t, func(t *testing.T, v *viewing, _ *mockEdge) {
+		testAdaptation(t, func(t *testing.T, v *viewing, edge *mockEdge) {
+			edge.sessionRoundTrip = sessionRoundTrip
 			v.play(3 * time.Second)
 			v.lastMile.SetProfile(newLastMileProfile(mbps))
 			time.Sleep(8 * time.Second)
 			assert.Contains(t, []client.Rung{expected, max(expected, 0) + 1}, v.viewer.Status().Rung, "at %g Mbit/s", mbps)
 			v.finish(0)
-			assertGapAtMost(t, 1500*time.Millisecond, v.audio)
+			assertGapAtMost(t, maxGap, v.audio)
 		})
 	}
 }

@@ -97,8 +97,10 @@ type mockEdge struct {
 	// lacksChunks makes the edge one of an earlier release. repeatsFrame makes it resume one frame early.
 	lacksChunks, repeatsFrame bool
 	// adapts makes the edge accept adapt. It does not see the path, as behind a proxy, and switches only to nextTrack.
-	adapts    bool
-	nextTrack atomic.Uint32
+	adapts bool
+	// sessionRoundTrip is what the edge claims to measure.
+	sessionRoundTrip time.Duration
+	nextTrack        atomic.Uint32
 	// chunkDelay is added to the arrival of each chunk and entry, in ns.
 	chunkDelay atomic.Int64
 	// admit, if set, may answer a new join in place of the session.
@@ -345,6 +347,7 @@ func (e *mockEdge) buildSession() push.Session {
 	newest := e.show.buildEntry(e.findNewestIndex())
 	session := push.Session{
 		Edge: push.Edge{Site: e.name, Region: e.region}, ServerTimeMicroseconds: time.Now().UnixMicro(), Adapts: e.adapts, IsImmediate: e.show.isStreamed,
+		RoundTripMicroseconds: e.sessionRoundTrip.Microseconds(),
 		Position: &push.Position{
 			Index: newest.Index, Segment: newest.Segment, PartInSegment: newest.PartInSegment, CaptureTimeMicroseconds: newest.CaptureTime.UnixMicro(),
 			KeyframeIndex: newest.Index - newest.Index%e.show.keyframeInterval, KeyframeInterval: e.show.keyframeInterval,

@@ -36,10 +36,13 @@ func (v *Viewer) observeState(now time.Duration, stream *viewerStream, status pu
 		}
 	}
 	if v.isInOutage && !stream.answered && !status.Degraded {
-		stream.role = roleActive
+		stream.activate()
 		v.hedger.ObserveReconnect(now)
 		v.streams.close(func(other *viewerStream) bool { return other != stream })
 		v.route.moveTo(stream.edge)
+	}
+	if stream.audio && !status.ServerTime.IsZero() {
+		v.path.ObserveStatus(v.clock.ToLocal(status.ServerTime) + v.clock.RoundTrip()/2)
 	}
 	if status.DelayIncrease > 0 && stream.role == roleActive && !stream.isWhole {
 		v.buffer.Pacer.ObserveAnnouncement(now, status.DelayIncrease)
@@ -80,7 +83,7 @@ func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCo
 		}
 		serving.retire(now)
 	}
-	stream.role = roleActive
+	stream.activate()
 	v.streams.close(func(other *viewerStream) bool {
 		// A video stream that was silent for as long is in a retransmission backoff.
 		return isHedge(other) || other != stream && other.measureSilence(now) >= failover.SilenceTimeout
@@ -100,7 +103,7 @@ func (v *Viewer) checkLiveness(now time.Duration) {
 	reception := failover.Reception{
 		Missing: now - v.timelyAudioTime, Buffered: v.bufferedAudio,
 		Silence: serving.measureSilence(now), EdgeSilence: now, LinkSilence: now - time.Duration(v.readTime.Load()),
-		IsConstrained: v.ladder.IsConstrained(now), IsIsolated: serving.isolated,
+		IsConstrained: v.ladder.IsConstrained(now), IsIsolated: serving.isolated, IsBehind: v.path.IsBehind(),
 	}
 	if reception.Silence >= outageTimeout || !serving.answered && reception.Silence >= answerTimeout {
 		// If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -70,7 +71,9 @@ type hlsRequest struct {
 	hinted bool
 	// isSuperseded marks a part that is requested again after its initialization section.
 	isSuperseded bool
-	requested    time.Time
+	target       []string
+	// requested is zero until the request is sent.
+	requested time.Time
 	// captureTime is zero for a part that was not listed when it was requested.
 	captureTime time.Time
 }
@@ -86,6 +89,7 @@ func (r *hlsReader) run(ctx context.Context) error {
 	}
 	r.requestPlaylist(r.position)
 	for len(r.pending) > 0 {
+		r.sendRequests()
 		request := r.pending[0]
 		r.pending = slices.Delete(r.pending, 0, 1)
 		if request.kind == clockRequest {
@@ -140,9 +144,18 @@ func (r *hlsReader) readServerTime() error {
 }
 
 func (r *hlsReader) queueRequest(request hlsRequest, target ...string) {
-	request.requested = time.Now()
+	request.target = append([]string{r.viewer.requester.channelPath}, target...)
 	r.pending = append(r.pending, request)
-	r.conn.QueueGet(append([]string{r.viewer.requester.channelPath}, target...)...)
+}
+
+// sendRequests sends the pending requests, up to the viewer's limit on those that are outstanding.
+func (r *hlsReader) sendRequests() {
+	for index := range min(len(r.pending), cmp.Or(int(r.viewer.pipelineLimit.Load()), len(r.pending))) {
+		if request := &r.pending[index]; request.requested.IsZero() {
+			request.requested = time.Now()
+			r.conn.QueueGet(request.target...)
+		}
+	}
 }
 
 func (r *hlsReader) requestPlaylist(position playlistPosition) {
@@ -214,7 +227,10 @@ func (r *hlsReader) requestParts() (gap ViewerGap) {
 		r.pending[0].isSuperseded = true
 	}
 	cause := ViewerGapLadderStep
+	backlogCount := uint64(r.stream.request.MaxBacklog / ladder.PartDuration)
 	switch {
+	case r.playlistCount == 0 && backlogCount > 0 && r.stream.audio && r.nextPart+backlogCount < last.Index:
+		r.nextPart, cause = max(last.Index-backlogCount, first.Index), ViewerGapViewerOutage
 	case r.nextPart >= first.Index:
 	case r.needsKeyframe && r.nextPart+maxUnlistedParts >= first.Index:
 		// Only a join asks for a keyframe this old, and the session named it.
@@ -243,8 +259,7 @@ func (r *hlsReader) requestParts() (gap ViewerGap) {
 		r.requestNextPart(false, part.CaptureTime)
 	}
 	if r.playlistCount++; r.stream.audio && (r.playlistCount%clockInterval == 2 || r.playlistCount < clockInterval/2 && r.playlistCount%5 == 0) {
-		r.pending = append(r.pending, hlsRequest{kind: clockRequest})
-		r.conn.QueueGet("/time")
+		r.pending = append(r.pending, hlsRequest{kind: clockRequest, target: []string{"/time"}})
 	}
 	if r.hasAddedEvents {
 		r.eventsFrom = max(r.eventsFrom, last.Index+1)

@@ -16,6 +16,9 @@ import (
 // is a retransmission or an outage, and says nothing about the bandwidth.
 const maxReadGap = 120 * time.Millisecond
 
+// minBurstBytes are over two packets.
+const minBurstBytes = 3000
+
 // transfer is the measurement of one part.
 type transfer struct {
 	// idle is the wait before the first byte, which arrived at started.
@@ -31,6 +34,8 @@ type transferMeter struct {
 	// stream is nil for a probe.
 	stream   *viewerStream
 	readTime atomic.Int64
+	// isServed is false for a probe, and while stream is a hedge.
+	isServed atomic.Bool
 	// finishTime is when the previous transfer ended.
 	finishTime, checkedDuration time.Duration
 	baseBytes                   int64
@@ -43,12 +48,15 @@ type transferMeter struct {
 	// isSuspended is true between the chunks of a part, which have chunkBytes so far.
 	isSuspended bool
 	chunkBytes  int
+	// hasBurst is true if one of them had several packets. measured is the last transfer with such a chunk.
+	hasBurst bool
+	measured transfer
 }
 
 func (m *transferMeter) begin() {
 	started := time.Duration(m.readTime.Load())
 	if !m.isSuspended {
-		m.current, m.checkedDuration, m.beforePause, m.hasPaused, m.chunkBytes = transfer{}, 0, transfer{}, false, 0
+		m.current, m.checkedDuration, m.beforePause, m.hasPaused, m.chunkBytes, m.hasBurst = transfer{}, 0, transfer{}, false, 0, false
 	}
 	m.current.started, m.baseBytes, m.isActive = started, m.viewer.receivedBytes.Load()-int64(m.current.byteCount), true
 	if m.finishTime > 0 {
@@ -60,6 +68,9 @@ func (m *transferMeter) observeRead(byteCount int) {
 	now, total := m.viewer.readClock(), m.viewer.receivedBytes.Add(int64(byteCount))
 	m.viewer.readTime.Store(int64(now))
 	gap := now - time.Duration(m.readTime.Swap(int64(now)))
+	if m.isServed.Load() {
+		m.viewer.servedBytes.Add(int64(byteCount))
+	}
 	if !m.isActive {
 		return
 	}
@@ -83,6 +94,7 @@ func (m *transferMeter) observeRead(byteCount int) {
 // measurement, so the transfer continues with the next, without the wait between them.
 func (m *transferMeter) suspend(size int) transfer {
 	m.isActive, m.isSuspended, m.finishTime, m.chunkBytes = false, true, time.Duration(m.readTime.Load()), m.chunkBytes+size
+	m.hasBurst = m.hasBurst || size >= minBurstBytes
 	return m.current
 }
 
@@ -91,6 +103,12 @@ func (m *transferMeter) finish(size int) transfer {
 	m.suspend(size)
 	if m.isSuspended = false; m.current.duration < 5*time.Millisecond {
 		m.current.byteCount = m.chunkBytes // Most of it arrived with the first read.
+	}
+	if m.hasBurst {
+		m.measured = m.current
+	} else if size == 0 && m.chunkBytes > 0 {
+		// Single packets arrive at once over any link.
+		m.current.byteCount, m.current.duration = m.measured.byteCount, m.measured.duration
 	}
 	return m.current
 }

@@ -204,6 +204,8 @@ type timedSession struct {
 	roundTrip time.Duration
 	// transfer is the response after its first read.
 	transfer transfer
+	// isDirect is true if the edge's connection is the viewer's, by its port.
+	isDirect bool
 	// waitTime is the cluster time from which a join may have missed the start of the show, or zero.
 	waitTime time.Time
 }
@@ -235,6 +237,7 @@ func (r *requester) fetchSession(ctx context.Context, conn *httpconn.Conn, repor
 		}
 		_, report.Err = io.Copy(io.Discard, body)
 	}
+	session.isDirect = conn.HasLocalPort(session.PeerPort)
 	if conn.OnRead, session.transfer = nil, meter.transfer; report.Err != nil || body.N == 0 {
 		conn.Close()
 		conn = nil

@@ -62,9 +62,6 @@ func (v *Viewer) start(ctx context.Context) error {
 	v.events.ObserveWait(session.waitTime)
 	v.observeClockSample(session)
 	v.ladder.ObserveSession(session.transfer.byteCount, session.transfer.duration)
-	if v.clock.RoundTrip() >= slowRoundTrip && (!session.Adapts || v.options.Protocol == ProtocolHLS) {
-		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })
-	}
 	v.timer = time.AfterFunc(idleTickInterval, func() { v.update(nil, func(time.Duration) {}) })
 	now := v.readClock()
 	v.checkTime, v.route.acceptTime, v.route.audioEdgeURL = now, now, session.Edge.URL
@@ -73,7 +70,10 @@ func (v *Viewer) start(ctx context.Context) error {
 	}
 	v.reporter.scheduleFirst(now, session.ReportSchedule)
 	v.setStartPosition(now, session.Position)
-	v.applySession(now, &session.Session)
+	v.applySession(now, &session)
+	if v.clock.RoundTrip() >= slowRoundTrip && !v.ladder.IsDelegated(now) {
+		v.goroutines.Go(func() { v.requester.dialSpare(ctx, session.Edge.URL) })
+	}
 	v.mutex.Unlock()
 	v.update(nil, func(time.Duration) {})
 	return nil
@@ -84,7 +84,7 @@ func (v *Viewer) observeClockSample(session timedSession) {
 	v.clock.ObserveServerTime(session.received.Sub(v.origin), time.UnixMicro(session.ServerTimeMicroseconds))
 }
 
-func (v *Viewer) applySession(now time.Duration, session *push.Session) {
+func (v *Viewer) applySession(now time.Duration, session *timedSession) {
 	v.sessionTime, v.route.edge = now, session.Edge
 	// During a fault, the order of the alternates records which ones have been tried.
 	if len(v.route.alternates) == 0 || now-v.timelyAudioTime < failover.SilenceTimeout {
@@ -94,7 +94,9 @@ func (v *Viewer) applySession(now time.Duration, session *push.Session) {
 	v.buffer.Pacer.IsImmediate = session.IsImmediate && v.acceptsChunks()
 	v.ladder.SetEdgeAdapts(session.Adapts && v.options.Protocol != ProtocolHLS)
 	v.edgeRoundTrip = time.Duration(session.RoundTripMicroseconds) * time.Microsecond
-	v.applyTracks(now, session)
+	v.ladder.IsDirect = session.isDirect
+	v.ladder.ObserveRoundTrips(v.clock.RoundTrip(), v.edgeRoundTrip)
+	v.applyTracks(now, &session.Session)
 	v.setDegraded(session.State == push.StateDegraded)
 }
 
@@ -133,6 +135,9 @@ func (v *Viewer) lacksRendition() bool {
 
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.
 func (v *Viewer) startBackgroundRequests(now time.Duration) {
+	if v.path.IsBehind() {
+		return
+	}
 	interval := sessionRefreshInterval
 	if v.fallbackTime > v.sessionTime && !v.lacksAllVideo() || v.trackChange != nil && v.trackChange.time > v.sessionTime {
 		interval = availabilityRefreshInterval / 4
@@ -181,7 +186,7 @@ func (v *Viewer) refreshSession(conn *httpconn.Conn, edgeURL, target string) {
 		case err != nil:
 		default:
 			if v.observeClockSample(session); v.route.edge.URL == edgeURL {
-				v.applySession(now, &session.Session)
+				v.applySession(now, &session)
 			} else if v.trackChange != nil {
 				// Every edge answers 404 for a removed track, so the viewer keeps changing edges.
 				v.applyTracks(now, &session.Session)

@@ -103,6 +103,12 @@ func (s *viewerStream) measureSilence(now time.Duration) time.Duration {
 
 func (s *viewerStream) retire(now time.Duration) { s.role, s.roleTime = roleRetired, now }
 
+// activate makes a hedge the serving stream.
+func (s *viewerStream) activate() {
+	s.role = roleActive
+	s.meter.isServed.Store(true)
+}
+
 // selectVideo returns the track that the ladder requests.
 func (v *Viewer) selectVideo() Track {
 	if rendition := v.ladder.Rendition(); rendition != ladder.AudioOnly {
@@ -163,7 +169,7 @@ func (s *streamSet) close(matches func(*viewerStream) bool) {
 // closes the others once they are replaced.
 func (v *Viewer) reconcileStreams(now time.Duration) {
 	video := v.selectVideo()
-	if v.isInOutage {
+	if v.isInOutage || v.path.IsBehind() || v.path.ExcludesVideo() && v.options.Protocol != ProtocolPushSingle {
 		video = noVideo
 	}
 	audio := v.selectAudioTracks()
@@ -250,6 +256,7 @@ func (v *Viewer) openStream(now time.Duration, edge push.Edge, tracks streamTrac
 	}
 	stream.meter.viewer, stream.meter.stream = v, stream
 	stream.meter.readTime.Store(int64(now))
+	stream.meter.isServed.Store(role != roleHedge)
 	v.streams = append(v.streams, stream)
 	position := v.listedPosition
 	var conn *httpconn.Conn

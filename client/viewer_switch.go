@@ -192,7 +192,7 @@ func (v *Viewer) buildRequest(now time.Duration, tracks streamTracks) push.Reque
 			request.AudioAfter = v.audioChunk.findResumePosition(request.From)
 		}
 		request.Tracks, request.AllowsSilence = request.Tracks.With(media.TrackAudio), true
-		if now-v.audioTime >= outageTimeout {
+		if now-v.audioTime >= outageTimeout || v.path.IsBehind() {
 			request.MaxBacklog = outageBacklog
 		}
 	}

@@ -69,6 +69,7 @@ export class AudioReceiver {
       return false;
     return (
       !playout.isPlaying ||
+      this.viewer.path.isBehind ||
       playout.playableLength >= PART_BUFFER + MAX_REPLACEMENT_LAG ||
       this.viewer.router.streams.some(({ isWhole }) => isWhole)
     );

@@ -39,6 +39,8 @@ export interface Reception {
   linkSilence: number;
   isConstrained: boolean;
   isIsolated: boolean;
+  /** True if the path has delivered data, but ever later. */
+  isBehind: boolean;
   hedgeCount: number;
 }
 
@@ -57,6 +59,8 @@ export class Hedger {
     const { missing, silence, hedgeCount } = reception;
     if (missing < SILENCE_TIMEOUT || now < this.#nextTime || this.isInGrace(now) || hedgeCount >= MAX_HEDGES) return "";
     if (this.isInBackoff(now) && missing < BACKOFF_TIMEOUT) return "";
+    // A hedge would wait in the same queue, and lengthen it.
+    if (reception.isBehind && (hedgeCount > 0 || reception.linkSilence < CONGESTED_TIMEOUT)) return "";
     const originTimeout = ORIGIN_TIMEOUT + Math.min(reception.buffered, MAX_BUFFERED) + this.spread * ORIGIN_SPREAD;
     if (silence < SILENCE_TIMEOUT) return reception.isIsolated || missing >= originTimeout ? "other_site" : "";
     if (hedgeCount > 0) return "alternate";

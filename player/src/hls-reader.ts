@@ -139,6 +139,7 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
   };
 
   let next = video ? start.videoFrom : start.from;
+  let maxBacklog = video ? 0 : start.maxBacklog;
   let needsKeyframe = video > 0 && start.alignToKeyframe;
   for (let reload = requestPlaylist(start.listed); ;) {
     const response = await reload;
@@ -159,6 +160,7 @@ export async function readHls(stream: Stream, sink: StreamSink, clock: ClusterCl
     for (const [position, { index, independent }] of parts.entries()) {
       if (video && independent && parts[position - 1]?.independent === false) sink.onKeyframe(index);
     }
+    if (maxBacklog > 0) [next, maxBacklog] = [Math.max(next, last.index - Math.floor(maxBacklog / PART_DURATION)), 0];
     if (next < first.index) {
       // Only a join asks for a keyframe this old, and the session named it.
       const isJoin = needsKeyframe && next + MAX_UNLISTED_PARTS >= first.index;

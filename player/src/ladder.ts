@@ -13,16 +13,16 @@ const COLLAPSE_RATIO = 0.1;
 const CONFIRMATION_TIME = 40;
 export const MAX_VIDEO_LAG = 700;
 const CATCH_UP_RATIO = 1.5;
+const CONGESTED_SHARE = 0.7;
 const CONSTRAINT_RATIO = 3;
 const CONSTRAINT_MEMORY = 20_000;
 const RESERVE_MEMORY = 1500;
 /** The reserve for a step down that the player decides. */
 export const STEP_DOWN_RESERVE = 450;
 const MAX_EDGE_OVERLOAD = 200;
-const MAX_AUDIO_LAG = 700;
+const MAX_AUDIO_LAG = 1100;
 const MAX_COLLAPSE_LAG = 200;
 const DIRECT_RATIO = 0.6;
-const MAX_DIRECT_AUDIO_LAG = 1100;
 const MIN_OWN_DURATION = 15_000;
 const MAX_OWN_DURATION = 480_000;
 const MIN_DWELL = 2000;
@@ -57,7 +57,7 @@ export interface Transfer {
   duration: number;
 }
 
-function computeRate({ byteCount, duration }: Transfer): number {
+export function computeRate({ byteCount, duration }: Transfer): number {
   return (byteCount * 8e6) / (Math.max(duration, 1) * 1000);
 }
 
@@ -133,9 +133,10 @@ export class Ladder {
   /**
    * Reports whether the edge selects the rendition. The caller then requests audio and video in one
    * response, up to highest, and passes each switch to follow. The ladder only checks that video keeps up.
+   * That needs a path without a proxy, in whose buffer audio would wait behind video.
    */
   isDelegated(now: number): boolean {
-    return this.edgeAdapts && now >= this.#delegationTime && this.#findLowest(false) !== AUDIO_ONLY;
+    return this.edgeAdapts && this.edgeSeesLink && now >= this.#delegationTime && this.#findLowest(false) !== AUDIO_ONLY;
   }
 
   /** The highest rendition that maxBitrate allows. */
@@ -256,6 +257,17 @@ export class Ladder {
     return this.#stepDown(now, rate);
   }
 
+  /** Records that the path has fallen behind while it delivered throughput bit/s in all. */
+  observeCongestion(now: number, throughput: number): void {
+    this.#constrainedTime = now;
+    if (this.rendition !== AUDIO_ONLY) this.#stepDown(now, CONGESTED_SHARE * throughput);
+  }
+
+  /** Keeps the ladder from adding load to a path that is behind at now. */
+  postponeStepUp(now: number): void {
+    [this.#lastSwitch, this.#nextProbe] = [now, Math.max(this.#nextProbe, now + this.#probeInterval)];
+  }
+
   /** Records that a keyframe did not reach the edge in time. Returns true after a step down. */
   observeLateKeyframe(now: number): boolean {
     const lower = this.#renditions.findIndex((_, index) => index > this.rendition && this.#isAvailable(index));
@@ -309,17 +321,15 @@ export class Ladder {
     return true;
   }
 
-  /** Returns false while the edge has time to step down. */
-  /** Reports whether the ladder leaves the edge's rendition. If the edge does not see the link, it also ends the delegation for a while. */
+  /** Reports whether the ladder leaves the edge's rendition. If it has done so recently, it also ends the delegation for a while. */
   #overrideEdge(now: number, bandwidth: number): boolean {
-    const maxLag = this.edgeSeesLink ? MAX_DIRECT_AUDIO_LAG : MAX_AUDIO_LAG;
-    if (this.#overloadTime === undefined || this.audioLag < maxLag) this.#overloadTime = now;
+    if (this.#overloadTime === undefined || this.audioLag < MAX_AUDIO_LAG) this.#overloadTime = now;
     this.#constrainedTime = now;
     // The edge cannot recall what it has sent into a link that has collapsed.
     const isCollapse = this.audioLag >= MAX_COLLAPSE_LAG && bandwidth < COLLAPSE_RATIO * this.#getBitrate(this.rendition);
     if (now - this.#overloadTime < MAX_EDGE_OVERLOAD && !isCollapse) return false;
-    // One overload of a link that the edge sees may be the end of an outage.
-    if (!this.edgeSeesLink || (!isCollapse && now - this.#overrideTime < CONSTRAINT_MEMORY))
+    // One overload may be the end of an outage.
+    if (now - this.#overrideTime < CONSTRAINT_MEMORY)
       [this.#delegationTime, this.#ownDuration] = [now + this.#ownDuration, Math.min(2 * this.#ownDuration, MAX_OWN_DURATION)];
     [this.#overloadTime, this.#overrideTime] = [undefined, now];
     return true;

@@ -4,6 +4,7 @@ import type { AudioReceiver } from "./audio-receiver.js";
 import { fetchUncached, markConnectionBlocked } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
+import type { PathMonitor } from "./path.js";
 import type { Edge } from "./protocol.js";
 import type { EdgeState, Stream } from "./stream.js";
 import type { VideoReceiver } from "./video-receiver.js";
@@ -26,6 +27,10 @@ const MAX_RETIRED_DURATION = 5000;
 
 export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo" | "isWhole">;
 
+function hasTracks(stream: Stream, { hasAudio, video, maxVideo, isWhole }: StreamTracks): boolean {
+  return stream.hasAudio === hasAudio && stream.video === video && stream.maxVideo === maxVideo && !stream.isWhole === !isWhole;
+}
+
 /** What the router reads from, and asks of, the viewer. */
 export interface RouterHost {
   readonly audio: Readonly<Pick<AudioReceiver, "nextIndex" | "timelyEnd" | "timelyTime" | "buffered">>;
@@ -35,6 +40,7 @@ export interface RouterHost {
   /** When any response last delivered bytes. */
   readonly readTime: number;
   readonly ladder: Pick<Ladder, "isConstrained">;
+  readonly path: Readonly<Pick<PathMonitor, "isBehind">>;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
   /** Cancels the requests that belong to no stream. */
   cancelBackgroundRequests(): void;
@@ -106,6 +112,14 @@ export class Router {
     this.#hedger.observeReconnect(now);
   }
 
+  /** Leaves a path that has fallen behind to one response for required. Any but a new one has older audio in the path than a request would get. */
+  relievePath(now: number, required: StreamTracks[]): void {
+    const isNew = (stream: Stream) =>
+      stream.role === "active" && now - stream.roleTime < SILENCE_TIMEOUT && required.some((tracks) => hasTracks(stream, tracks));
+    this.closeStreams((stream) => !isNew(stream));
+    this.#hedger.observeReconnect(now);
+  }
+
   /** Replaces every stream by a new request. Each continues until its replacement has caught up. */
   renewStreams(now: number): void {
     for (const stream of this.streams) {
@@ -120,12 +134,7 @@ export class Router {
     const isMoveDue = ({ role, roleTime, hasPendingMove }: Stream) =>
       role === "active" && hasPendingMove && now - roleTime >= MIN_MOVE_INTERVAL;
     if (this.streams.some(isMoveDue)) this.renewStreams(now);
-    const carries = (stream: Stream, tracks: StreamTracks) =>
-      stream.hasAudio === tracks.hasAudio &&
-      stream.video === tracks.video &&
-      stream.maxVideo === tracks.maxVideo &&
-      !stream.isWhole === !tracks.isWhole &&
-      stream.edge.url === this.edge.url;
+    const carries = (stream: Stream, tracks: StreamTracks) => hasTracks(stream, tracks) && stream.edge.url === this.edge.url;
     for (const stream of this.streams) {
       if (stream.role === "active" && !required.some((tracks) => carries(stream, tracks)))
         [stream.role, stream.roleTime] = ["retired", now];
@@ -197,6 +206,7 @@ export class Router {
       linkSilence: now - host.readTime,
       isConstrained: host.ladder.isConstrained(now),
       isIsolated: audio.state?.isolated ?? false,
+      isBehind: host.path.isBehind,
       hedgeCount: this.streams.filter(({ role }) => role === "hedge").length,
     });
     if (!target) return;

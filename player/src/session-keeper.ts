@@ -49,6 +49,7 @@ export class SessionKeeper {
     this.edgeRoundTrip = (round_trip_us ?? 0) / 1000;
     this.viewer.ladder.edgeAdapts =
       adapts === true && this.viewer.protocol !== "hls" && this.options.source.clock.roundTrip < DISTANT_ROUND_TRIP;
+    this.viewer.ladder.observeRoundTrips(this.options.source.clock.roundTrip, this.edgeRoundTrip);
     this.options.playout.pacer.budget = budget_ms ?? 0;
     this.options.playout.pacer.isImmediate = immediate === true && this.viewer.protocol !== "hls";
     [this.#time, this.viewer.router.edge, this.viewer.degraded] = [performance.now(), edge, state === "degraded"];

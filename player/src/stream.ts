@@ -56,6 +56,7 @@ export class TransferMeter {
   constructor(
     readonly total: { receivedBytes: number; readTime: number },
     readonly onBacklog: (progress: Transfer) => void = () => {},
+    readonly onRead: (byteCount: number) => void = () => {},
   ) {}
 
   /** Returns the transfer that is under way, with the wait for its next bytes, if it has taken long. */
@@ -87,6 +88,7 @@ export class TransferMeter {
     for (let result = await reader?.read(); result && !result.done; result = await reader?.read()) {
       const now = performance.now();
       this.total.receivedBytes += result.value.length;
+      this.onRead(result.value.length);
       if (this.#current) {
         if (now - this.readTime >= MAX_READ_GAP / 2) this.#beforePause ??= this.#current;
         const duration = this.#current.duration + Math.min(now - this.readTime, MAX_READ_GAP);
@@ -193,6 +195,9 @@ export interface Stream {
   hasVideoGap: boolean;
   /** The transfers of the video chunks since the last part. */
   chunkTransfer: Transfer;
+  /** True if one of those chunks had several packets, and the last transfer with such a chunk. */
+  hasBurst?: boolean;
+  burstTransfer?: Transfer;
   /** True once the stream has waited for a span, so its backlog has arrived. */
   isLive: boolean;
   /** The number of latest video parts that arrived after they were due. */

@@ -12,6 +12,8 @@ import type { Viewer, ViewerOptions } from "./viewer.js";
 
 /** The most by which live video trails the audio. */
 const MAX_LIVE_PARTS = 4;
+/** Over two packets. */
+const MIN_BURST_BYTES = 3000;
 /** Beyond a round trip, how long a join waits for the edge to select a higher rendition. */
 const SWITCH_MARGIN = 125;
 
@@ -161,6 +163,7 @@ export class VideoReceiver {
     if (hasFrames)
       stream.isLate = playout.isPlaying && (frames ?? span).start < (span.chunk ? playout.position : playout.videoDeadline);
     stream.chunkTransfer = addTransfers(stream.chunkTransfer, transfer);
+    stream.hasBurst ||= span.data.length >= (span.chunk ? MIN_BURST_BYTES : 1);
     if (hasFrames && playout.isPlaying && span.end < playout.position && !hasWaited)
       this.observeBacklog(now, stream, (this.viewer.audio.nextIndex - span.index) * PART_DURATION, stream.chunkTransfer);
     else if (span.chunk && stream.chunkTransfer.duration >= MIN_BACKLOG_DURATION)
@@ -170,7 +173,9 @@ export class VideoReceiver {
   }
 
   #finishPart(now: number, stream: Stream): void {
-    const transfer = stream.chunkTransfer;
+    // Single packets arrive at once over any link.
+    if (stream.hasBurst) [stream.burstTransfer, stream.hasBurst] = [stream.chunkTransfer, false];
+    const transfer = stream.chunkTransfer.byteCount > 0 ? (stream.burstTransfer ?? NO_TRANSFER) : NO_TRANSFER;
     [stream.chunkTransfer, stream.lateCount] = [NO_TRANSFER, stream.isLate ? stream.lateCount + 1 : 0];
     if (!stream.controller.signal.aborted && transfer.byteCount > 0) this.viewer.ladder.observeTransfer(now, transfer);
     this.#abandonLateVideo(now, stream);

@@ -8,6 +8,7 @@ import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, STEP_DOWN_RESERVE } from "./ladder.js";
 import { LinkChecker } from "./link-checker.js";
 import { HANDOVER_MEMORY, HANDOVER_RESERVE } from "./pacer.js";
+import { PathMonitor } from "./path.js";
 import type { Playout } from "./playout.js";
 import { type Edge, formatChannelUrl, TRACK_ENTRIES, TRACK_VIDEO_0 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
@@ -57,6 +58,7 @@ export class Viewer implements RouterHost {
   readonly audio: AudioReceiver;
   readonly sessions: SessionKeeper;
   protocol: Protocol;
+  path = new PathMonitor();
   receivedBytes = 0;
   readTime = 0;
   degraded = false;
@@ -73,6 +75,8 @@ export class Viewer implements RouterHost {
   #handoverEnd = 0;
   /** When any edge last sent its state. */
   #stateTime = 0;
+  /** receivedBytes without hedges and probes. */
+  #servedBytes = 0;
   #isClosed = false;
 
   constructor(options: ViewerOptions) {
@@ -114,6 +118,7 @@ export class Viewer implements RouterHost {
         this.router.closeStreams(() => true);
       }
       this.router.isInOutage &&= !playout.isPlaying;
+      this.#checkPath(now);
       this.router.checkLiveness(now);
       if (this.ladder.isDelegated(now) && !this.isPreloading) this.router.leaveCollapsedStream(now, this.selectedVideo);
       this.router.reconcile(now, this.#listRequiredStreams(now));
@@ -128,8 +133,33 @@ export class Viewer implements RouterHost {
     this.isPreloading = false;
   }
 
+  /** Leaves the path to one response with audio if that has fallen behind. An edge that selects the rendition does so itself. */
+  #checkPath(now: number): void {
+    const { playout, source } = this.#options;
+    if (!playout.hasStarted || this.ladder.isDelegated(now) || !this.tracks.hasAudio) {
+      this.path = new PathMonitor();
+      return;
+    }
+    const throughput = this.path.observe(now, {
+      audioEnd: this.audio.lag.endCaptureTime,
+      byteCount: this.#servedBytes,
+      bitrate: this.tracks.getTotalBitrate(this.selectedVideo),
+      hasHeartbeats: this.hasHeartbeats,
+      // A playlist precedes its parts.
+      catchUpTime: this.hasHeartbeats ? 0 : 2 * source.clock.roundTrip,
+    });
+    if (!this.path.excludesVideo) return;
+    if (throughput !== undefined) {
+      this.ladder.observeCongestion(now, throughput);
+      this.router.relievePath(now, this.#listRequiredStreams(now));
+    }
+    this.ladder.postponeStepUp(now);
+    this.router.closeStreams(({ hasAudio }) => !hasAudio);
+  }
+
   #listRequiredStreams(now: number): StreamTracks[] {
-    const video = this.router.isInOutage ? 0 : this.selectedVideo;
+    const excludesVideo = this.protocol === "push-single" ? this.path.isBehind : this.path.excludesVideo;
+    const video = this.router.isInOutage || excludesVideo ? 0 : this.selectedVideo;
     if (this.ladder.isDelegated(now) && !this.router.isInOutage && !this.isPreloading)
       return [{ hasAudio: true, video, maxVideo: TRACK_VIDEO_0 + this.ladder.highest }];
     if (!video) return [{ hasAudio: true, video, maxVideo: 0, isWhole: this.audio.needsWholeParts() }];
@@ -177,6 +207,9 @@ export class Viewer implements RouterHost {
       meter: new TransferMeter(
         this,
         (progress) => stream.video && this.video.observeBacklog(performance.now(), stream, 0, progress),
+        (byteCount) => {
+          if (stream.role !== "hedge") this.#servedBytes += byteCount;
+        },
       ),
       controller: new AbortController(),
       roleTime: now,
@@ -219,7 +252,8 @@ export class Viewer implements RouterHost {
 
   #findStart(now: number, video: number): StreamStart {
     // A request after a reset waits for a new connection on a slow link.
-    const isInterrupted = now - this.audio.time >= OUTAGE_TIMEOUT || this.audio.time < this.router.resetEndTime;
+    const isInterrupted =
+      now - this.audio.time >= OUTAGE_TIMEOUT || this.path.isBehind || this.audio.time < this.router.resetEndTime;
     return {
       ...this.video.findStart(now, video),
       from: this.audio.nextIndex,
@@ -232,6 +266,7 @@ export class Viewer implements RouterHost {
 
   #startBackgroundRequests(now: number): void {
     this.#linkChecker.checkConnection(now);
+    if (this.path.isBehind) return;
     if (this.sessions.isDue(now)) this.sessions.refresh(now);
     this.#linkChecker.restoreWebSocket(now);
     this.#linkChecker.startProbe(now);
@@ -245,6 +280,10 @@ export class Viewer implements RouterHost {
         if (!stream.state) source.clock.observeRoundTrip(performance.now() - stream.roleTime);
         if (state.serverTime) source.clock.observeServerTime(performance.now(), state.serverTime);
         this.#stateTime = performance.now();
+        if (state.serverTime && stream.hasAudio)
+          this.path.observeStatus(
+            this.#stateTime - source.clock.measureAge(this.#stateTime, state.serverTime) + source.clock.roundTrip / 2,
+          );
         if (state.delayIncrease && stream.role === "active" && !stream.isWhole)
           playout.pacer.observeAnnouncement(this.#stateTime, state.delayIncrease);
         this.router.observeState(this.#stateTime, stream, state);

@@ -66,6 +66,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
     readTime: 0,
     hasLiveChunks: false,
     ladder: { isConstrained: () => false },
+    path: { isBehind: false },
     cancelBackgroundRequests: () => {},
     openStream: (roleTime: number, _: unknown, tracks: StreamTracks) =>
       ({ ...tracks, edge, roleTime, nextVideo: 0, meter: { readTime: 0 }, controller: new AbortController() }) as Stream,

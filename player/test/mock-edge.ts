@@ -57,6 +57,8 @@ export class MockEdges {
   /** Makes the entries of push responses hold entries. */
   isHostSilent = false;
   roundTrip = 25;
+  /** Shows the edge a round trip of 0.1 ms. */
+  isBehindProxy = false;
   /** Delays the arrival of every part and playlist. */
   queueDelay = 0;
   /** The show's last index. Requests for later media get 410. */
@@ -143,6 +145,7 @@ export class MockEdges {
       server_time_us: performance.now() * 1000,
       held_us: 0,
       adapts: Boolean(this.push?.selectedTrack),
+      round_trip_us: this.isBehindProxy ? 100 : this.roundTrip * 1000,
       report_interval_ms: this.reportInterval,
       position: this.isLive ? position : null,
       tracks: [

@@ -11,9 +11,14 @@ import { MockEdges } from "./mock-edge.js";
 import { CHUNK_AGE, FRAME_DURATION, listFrames, MockPush } from "./mock-push.js";
 
 /** Plays a show with two renditions at the site west-1 for 6 s. */
-async function startPlayer(context: TestContext, protocol: PlayerOptions["protocol"], push = new MockPush()) {
+async function startPlayer(
+  context: TestContext,
+  protocol: PlayerOptions["protocol"],
+  push = new MockPush(),
+  isBehindProxy = false,
+) {
   const { element, advanceTime } = installBrowser(context);
-  const edges = Object.assign(new MockEdges(), { push, videoBitrates: [2000, 1000] });
+  const edges = Object.assign(new MockEdges(), { push, videoBitrates: [2000, 1000], isBehindProxy });
   context.mock.method(globalThis, "fetch", (url: string, { signal }: Request) => edges.handleRequest(new URL(url), signal));
   const player = new Player(element, { edgeUrls: ["http://west-1"], protocol, minDelay: 1 });
   player.load("show");
@@ -104,6 +109,16 @@ test("an edge that adapts changes the rendition within one response", async (con
   }
   assertCompleteFrames(MAX_CHUNK_AGE, ["audio"]);
   assert.equal(edges.requests.length, 2);
+});
+
+test("audio has a response of its own behind a proxy, although the edge adapts", async (context) => {
+  const adapting = Object.assign(new MockPush(), { selectedTrack: TRACK_VIDEO_0 });
+  const { edges, assertCompleteFrames } = await startPlayer(context, "auto", adapting, true);
+  assert.deepEqual(
+    edges.requests.map(({ searchParams }) => searchParams.get("tracks")),
+    [null, "v0", "audio"],
+  );
+  assertCompleteFrames(MAX_CHUNK_AGE);
 });
 
 test("the player selects the rendition after a move to an edge that does not adapt", async (context) => {

@@ -3,9 +3,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import ladderVectors from "../../internal/playback/ladder/testdata/ladder.json";
 import pacerVectors from "../../internal/playback/ladder/testdata/pacer.json";
+import pathVectors from "../../internal/playback/ladder/testdata/path.json";
 import plannerVectors from "../../internal/playback/ladder/testdata/planner.json";
 import { Ladder, type Rendition } from "../src/ladder.js";
 import { Pacer } from "../src/pacer.js";
+import { PathMonitor } from "../src/path.js";
 import { Planner, type Transition } from "../src/planner.js";
 
 interface LadderStep {
@@ -58,10 +60,27 @@ function applyStep(ladder: Ladder, now: number, step: LadderStep): unknown {
   return (methods[step.do] ?? assert.fail(`unknown step ${step.do}`))();
 }
 
+type PathStep = Record<"at" | "audio_end" | "bytes", number> &
+  Partial<Record<"status" | "throughput", number> & Record<"behind" | "excludes_video", boolean>>;
+
+for (const vector of pathVectors) {
+  test(`path: ${vector.name}`, () => {
+    const monitor = new PathMonitor();
+    const { bitrate = 0, has_heartbeats: hasHeartbeats = false, catch_up_time: catchUpTime = 0 } = vector;
+    for (const step of vector.steps as PathStep[]) {
+      monitor.observeStatus(step.status ?? 0);
+      const sample = { audioEnd: step.audio_end, byteCount: step.bytes, bitrate, hasHeartbeats, catchUpTime };
+      const actual = [monitor.observe(step.at, sample), monitor.isBehind, monitor.excludesVideo];
+      assert.deepEqual(actual, [step.throughput, step.behind ?? false, step.excludes_video ?? false], `at ${step.at}`);
+    }
+  });
+}
+
 for (const vector of ladderVectors) {
   test(`ladder: ${vector.name}`, () => {
     const ladder = new Ladder(vector.initial_bandwidth ?? 0, vector.max_bitrate);
     ladder.edgeAdapts = vector.edge_adapts ?? false;
+    ladder.observeRoundTrips(1000, 1000);
     for (const step of vector.steps as LadderStep[]) {
       ladder.audioLag = step.audio_lag ?? 0;
       const results = Array.from({ length: step.repeat ?? 1 }, (_, repetition) =>

@@ -52,6 +52,12 @@ type Conn struct {
 	idleTimer *time.Timer
 }
 
+// HasLocalPort reports whether port, which may be 0, is the connection's own TCP port.
+func (c *Conn) HasLocalPort(port int) bool {
+	address, isTCP := c.socket.LocalAddr().(*net.TCPAddr)
+	return isTCP && port != 0 && address.Port == port
+}
+
 // ParseBaseURL checks that baseURL is an http or https URL with a host.
 func ParseBaseURL(baseURL string) (*url.URL, error) {
 	parsed, err := url.Parse(baseURL)

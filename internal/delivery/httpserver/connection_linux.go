@@ -74,6 +74,8 @@ type connection struct {
 	// isClosing discards input, and ends the output once the protocol has no
 	// more. isLingering follows.
 	isClosing, isLingering bool
+	// isPaced is true while the socket has a pacing limit.
+	isPaced bool
 
 	// batchBytes is less than maxBatchBytes while the connection is congested.
 	batchBytes int
@@ -304,15 +306,6 @@ func (c *connection) send(chunks [][]byte) [][]byte {
 	}
 	return nil
 }
-
-// Measure implements Socket.
-func (c *connection) Measure() SocketState { return measureSocket(c.descriptor) }
-
-// RestartCongestionControl implements Socket.
-func (c *connection) RestartCongestionControl() { restartBBR(c.descriptor) }
-
-// LimitPacingRate implements Socket.
-func (c *connection) LimitPacingRate(bitrate int) { limitPacingRate(c.descriptor, bitrate) }
 
 // markIdle starts the idle timeout.
 func (c *connection) markIdle() { c.idleDeadline = c.loop.now.Add(c.loop.server.options.IdleTimeout) }

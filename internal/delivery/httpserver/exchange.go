@@ -35,6 +35,8 @@ type Request struct {
 	AcceptsGzip bool
 	// IsTLS is true if the connection has TLS, or X-Forwarded-Proto is https.
 	IsTLS bool
+	// IsForwarded is true if a header shows that a proxy has forwarded the request.
+	IsForwarded bool
 	// ConnectionValue is for the handler, and all requests of a connection share
 	// it. It stays valid after Exchange.Start, and is nil if the request is the connection's last.
 	ConnectionValue *atomic.Int64
@@ -47,7 +49,8 @@ type Request struct {
 	resetsConnection bool
 }
 
-// Socket is the sending side of a TCP connection.
+// Socket is the sending side of a TCP connection. No response tunes it for another: the methods that do so
+// have no effect while the connection has several requests, and each new request removes the pacing limit.
 type Socket interface {
 	// Measure costs a system call. It returns the zero value if that fails.
 	Measure() SocketState

@@ -8,7 +8,9 @@ func (r *Request) addField(name, value []byte) {
 	case equalsFold(name, "accept-encoding"):
 		r.AcceptsGzip = r.AcceptsGzip || acceptsGzip(value)
 	case equalsFold(name, "x-forwarded-proto"):
-		r.IsTLS = r.IsTLS || equalsFold(value, "https")
+		r.IsTLS, r.IsForwarded = r.IsTLS || equalsFold(value, "https"), true
+	case equalsFold(name, "x-forwarded-for"), equalsFold(name, "forwarded"), equalsFold(name, "via"):
+		r.IsForwarded = true
 	case equalsFold(name, "cmcd-request"), equalsFold(name, "cmcd-status"):
 		r.CMCD = append(append(r.CMCD, value...), ',')
 	case equalsFold(name, "user-agent"):

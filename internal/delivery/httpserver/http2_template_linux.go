@@ -71,6 +71,7 @@ func splitBlock(block []byte) (shape blockShape, path pathLiteral, hasShape bool
 type requestTemplate struct {
 	shape                                                blockShape
 	isValid, acceptsGzip, hasRange, isFromBrowser, isTLS bool
+	isForwarded                                          bool
 	host                                                 unique.Handle[string]
 	bearerToken, cookie                                  string
 }
@@ -86,6 +87,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 	return requestTemplate{
 		shape: shape, isValid: true, acceptsGzip: request.AcceptsGzip, hasRange: request.HasRange, isFromBrowser: request.IsFromBrowser,
 		host: unique.Make(string(request.Host)), bearerToken: string(request.BearerToken), cookie: string(request.Cookie), isTLS: request.IsTLS,
+		isForwarded: request.IsForwarded,
 	}
 }
 
@@ -93,7 +95,7 @@ func newRequestTemplate(shape blockShape, request *requestBuilder, header *heade
 func (t *requestTemplate) fillRequest(path []byte, request *requestBuilder, header *headerState) {
 	request.Method, request.Host = append(request.Method, http.MethodGet...), append(request.Host, t.host.Value()...)
 	request.BearerToken, request.HasRange, request.IsFromBrowser = append(request.BearerToken, t.bearerToken...), t.hasRange, t.isFromBrowser
-	request.Cookie, request.IsTLS = append(request.Cookie, t.cookie...), t.isTLS
+	request.Cookie, request.IsTLS, request.IsForwarded = append(request.Cookie, t.cookie...), t.isTLS, t.isForwarded
 	request.target, request.AcceptsGzip, header.pseudoFields = append(request.target, path...), t.acceptsGzip, requiredPseudoFields
 }
 

@@ -14,6 +14,7 @@ type requestBuilder struct {
 }
 
 func (b *requestBuilder) reset(connection *connection) {
+	connection.removePacingLimit()
 	b.Request = Request{
 		Method: b.Method[:0], Host: b.Host[:0], CMCD: b.CMCD[:0], BearerToken: b.BearerToken[:0], Cookie: b.Cookie[:0],
 		IsTLS: connection.tls != nil, ConnectionValue: &connection.handlerValue, BudgetValue: &connection.budgetValue, Socket: connection,

@@ -91,11 +91,31 @@ func restartBBR(descriptor int) {
 	}
 }
 
-func measureSocket(descriptor int) SocketState {
-	var info unix.TCPInfo
+// readTCPInfo returns the zero value if the call fails.
+func readTCPInfo(descriptor int) (info unix.TCPInfo) {
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
+}
+
+func describeSocketPeer(descriptor int) (peer Peer) {
+	// The kernel reports the highest value until it has a sample.
+	if microseconds := readTCPInfo(descriptor).Min_rtt; microseconds != math.MaxUint32 {
+		peer.MinRoundTrip = time.Duration(microseconds) * time.Microsecond
+	}
+	address, _ := unix.Getpeername(descriptor) // A connection that has ended has no peer.
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		peer.Port = address.Port
+	case *unix.SockaddrInet6:
+		peer.Port = address.Port
+	}
+	return peer
+}
+
+func measureSocket(descriptor int) SocketState {
+	info := readTCPInfo(descriptor)
 	sentBytes := int64(info.Bytes_sent - info.Bytes_retrans)
 	state := SocketState{
 		WrittenBytes: sentBytes + int64(info.Notsent_bytes), DeliveredBytes: int64(info.Bytes_acked), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
@@ -115,6 +135,11 @@ type standardSocket struct{ syscall.RawConn }
 func (s standardSocket) Measure() (state SocketState) {
 	_ = s.Control(func(descriptor uintptr) { state = measureSocket(int(descriptor)) })
 	return state
+}
+
+func (s standardSocket) describePeer() (peer Peer) {
+	_ = s.Control(func(descriptor uintptr) { peer = describeSocketPeer(int(descriptor)) })
+	return peer
 }
 
 func (s standardSocket) RestartCongestionControl() {

@@ -27,7 +27,9 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 			Protocols:         &http.Protocols{},
 			ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-				return context.WithValue(ctx, connectionKey{}, &standardConnection{socket: configureConnection(connection)})
+				return context.WithValue(ctx, connectionKey{}, &standardConnection{
+					socket: exclusiveSocket{Socket: configureConnection(connection), remoteAddress: connection.RemoteAddr()},
+				})
 			},
 		}
 		server.Protocols.SetHTTP1(true)
@@ -52,7 +54,7 @@ type connectionKey struct{}
 
 type standardConnection struct {
 	handlerValue, budgetValue atomic.Int64
-	socket                    Socket
+	socket                    exclusiveSocket
 }
 
 type standardHandler struct{ options Options }
@@ -66,7 +68,12 @@ func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	connection := request.Context().Value(connectionKey{}).(*standardConnection)
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
-		Host: []byte(request.Host), IsTLS: request.TLS != nil, Socket: connection.socket, BudgetValue: &connection.budgetValue,
+		Host: []byte(request.Host), IsTLS: request.TLS != nil, BudgetValue: &connection.budgetValue,
+	}
+	if connection.socket.Socket != nil {
+		converted.Socket = &connection.socket
+		connection.socket.countRequest(1)
+		defer connection.socket.countRequest(-1)
 	}
 	if !request.Close {
 		converted.ConnectionValue = &connection.handlerValue

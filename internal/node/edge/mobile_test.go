@@ -38,6 +38,8 @@ type virtualPath struct {
 	isProxied bool
 	// usesKernel runs in real time over the kernel's TCP, and needs the emulator's packet mode.
 	usesKernel bool
+	// proxyBufferSize, unless 0, puts a proxy with such a buffer for each connection between the edge and the model of TCP.
+	proxyBufferSize int
 }
 
 // virtualSession is what one viewer played.
@@ -53,6 +55,7 @@ type virtualSession struct {
 	joinTime     time.Time
 	audio, video []client.ViewerPlayed
 	pushCount    int
+	protocol     client.Protocol
 }
 
 func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath) {
@@ -71,8 +74,12 @@ func (s *virtualSession) play(t *testing.T, edge *virtualEdge, path virtualPath)
 		}
 	}
 	defer lastMile.SetProfile(emulator.Profile{}) // A partition would keep the connections open.
+	dial := edge.newDialer(lastMile, path)
+	if path.proxyBufferSize > 0 {
+		dial = edge.newProxyDialer(lastMile, path.proxyBufferSize)
+	}
 	viewer, err := client.NewViewer(client.ViewerOptions{
-		EdgeURLs: []string{edge.url}, Channel: testChannel, Dial: edge.newDialer(lastMile, path),
+		EdgeURLs: []string{edge.url}, Channel: testChannel, Protocol: s.protocol, Dial: dial,
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
 				if played.Track.IsVideo() {

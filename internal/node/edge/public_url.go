@@ -14,6 +14,8 @@ type joinRequest struct {
 	isTLS bool
 	// socket is nil if the system cannot measure the connection.
 	socket httpserver.Socket
+	// isProxied is true if the request shows that socket ends at a proxy.
+	isProxied bool
 	// isMeasured is true if the viewer times the transfer of the response.
 	isMeasured bool
 	// awaitsShow is true if the viewer knows that no show was live a moment ago.
@@ -23,7 +25,19 @@ type joinRequest struct {
 func newJoinRequest(request *httpserver.Request) *joinRequest {
 	_, isMeasured := findParameter(request.Query, push.MeasureParameter)
 	_, awaitsShow := findParameter(request.Query, push.WaitParameter)
-	return &joinRequest{host: string(request.Host), isTLS: usesTLS(request), socket: request.Socket, isMeasured: isMeasured, awaitsShow: awaitsShow}
+	isTLS := usesTLS(request)
+	return &joinRequest{
+		host: string(request.Host), isTLS: isTLS, socket: request.Socket, isProxied: request.IsForwarded || isTLS && !request.IsTLS,
+		isMeasured: isMeasured, awaitsShow: awaitsShow,
+	}
+}
+
+// describePath offers adaptation if the connection may be the viewer's own, and adds what the viewer needs to check that.
+func (j *joinRequest) describePath(session *push.Session) {
+	if j.socket != nil && !j.isProxied {
+		peer := httpserver.DescribePeer(j.socket)
+		session.Adapts, session.PeerPort, session.RoundTripMicroseconds = true, peer.Port, peer.MinRoundTrip.Microseconds()
+	}
 }
 
 // usesTLS reports whether the viewer's own connection has TLS, which a proxy may have terminated.

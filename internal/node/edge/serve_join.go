@@ -72,7 +72,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
 		Edge:                   describeEdge(self, baseURL),
 		ServerTimeMicroseconds: now.UnixMicro(), HeldMicroseconds: now.Sub(e.startTime).Microseconds(),
-		BudgetMilliseconds: current.budget.Milliseconds(), IsImmediate: current.isImmediate, Adapts: e.join.socket != nil, ReportSchedule: e.service.getReportSchedule(),
+		BudgetMilliseconds: current.budget.Milliseconds(), IsImmediate: current.isImmediate, ReportSchedule: e.service.getReportSchedule(),
 		PushURL: channelURL + "push", HLSURL: channelURL + hls.MultivariantName,
 		Tracks: []push.Track{}, Alternates: describeEdges(e.service.admission.listAlternates(), e.join.isTLS),
 	}
@@ -82,9 +82,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 	if current.isLive(now, e.service.limits) {
 		e.describeMedia(&session, current, now)
 	}
-	if e.join.socket != nil {
-		session.RoundTripMicroseconds = e.join.socket.Measure().RoundTrip.Microseconds()
-	}
+	e.join.describePath(&session)
 	body := encodeJSON(session)
 	if e.join.isMeasured {
 		body = append(body, bytes.Repeat([]byte{'\n'}, max(0, findMeasurementSize(session.Tracks)-len(body)))...)

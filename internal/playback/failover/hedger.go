@@ -66,6 +66,8 @@ type Reception struct {
 	IsConstrained bool `json:"is_constrained"`
 	// IsIsolated is true if the serving edge reports that it reaches no regional node.
 	IsIsolated bool `json:"is_isolated"`
+	// IsBehind is true if the path has delivered data, but ever later.
+	IsBehind bool `json:"is_behind"`
 	// HedgeCount hedges are open.
 	HedgeCount int `json:"hedge_count"`
 }
@@ -96,7 +98,9 @@ func (h *Hedger) SelectTarget(now time.Duration, reception Reception) Target {
 	missing, isFirst := reception.Missing, reception.HedgeCount == 0
 	switch {
 	case missing < SilenceTimeout || now < h.nextTime || h.IsInGrace(now) || reception.HedgeCount >= maxHedges,
-		h.IsInBackoff(now) && missing < backoffTimeout:
+		h.IsInBackoff(now) && missing < backoffTimeout,
+		// A hedge would wait in the same queue, and lengthen it.
+		reception.IsBehind && (!isFirst || reception.LinkSilence < congestedTimeout):
 		return TargetNone
 	case reception.Silence >= SilenceTimeout:
 		isCongested := reception.IsConstrained || reception.LinkSilence < SilenceTimeout/2

@@ -32,6 +32,8 @@ const (
 	// Video that trails audio by maxVideoLag is too slow below catchUpRatio of its bitrate.
 	maxVideoLag  = 700 * time.Millisecond
 	catchUpRatio = 1.5
+	// Video may take congestedShare of the throughput at which a path has fallen behind.
+	congestedShare = 0.7
 	// A link is constrained for constraintMemory after its throughput was below
 	// constraintRatio times the top bitrate.
 	constraintRatio  = 3
@@ -42,19 +44,17 @@ const (
 	// the wait behind the abandoned video. One that the edge decides needs no reserve.
 	StepDownReserve = 450 * time.Millisecond
 
-	// An edge that sees the link keeps audio timely. One that sends too much for maxEdgeOverload,
-	// while audio is maxAudioLag later than it can be, does not see it, as behind a proxy.
-	// The ladder then decides for minOwnDuration, which doubles each time up to maxOwnDuration.
+	// An edge that sees the link keeps audio timely. The ladder leaves the rendition of one that sends too much for
+	// maxEdgeOverload, while audio is maxAudioLag later than it can be. If that recurs within constraintMemory, a
+	// buffer hides the link after all. The ladder then decides for minOwnDuration, which doubles each time up to maxOwnDuration.
 	maxEdgeOverload = 200 * time.Millisecond
-	maxAudioLag     = 700 * time.Millisecond
+	maxAudioLag     = 1100 * time.Millisecond
 	minOwnDuration  = 15 * time.Second
 	maxOwnDuration  = 8 * time.Minute
 	// Below collapseRatio, audio may be only maxCollapseLag late. A retransmission stops the data, and does not make it trickle.
 	maxCollapseLag = 200 * time.Millisecond
-	// An edge that measures over directRatio of the viewer's round trip sees the link, and recovers
-	// from any lesser drop by itself. maxDirectAudioLag covers a proxy that is near the viewer.
-	directRatio       = 0.6
-	maxDirectAudioLag = 1100 * time.Millisecond
+	// An edge that measures over directRatio of the viewer's round trip sees the link.
+	directRatio = 0.6
 
 	// A step down within failureWindow of a step up doubles the dwell time.
 	minDwell      = 2 * time.Second
@@ -108,10 +108,12 @@ type Ladder struct {
 	FollowsEdge bool
 	// AudioLag is how much later the next audio is than the earliest has been. The caller keeps it current.
 	AudioLag time.Duration
+	// IsDirect is true if the caller knows that no proxy is between it and the edge, whatever the round trips. A browser cannot know that.
+	IsDirect bool
 
 	// edgeAdapts is true if the edge can select the rendition, which it does from delegationTime
 	// on. It has sent more than the link carries since overloadTime, unless that is never.
-	// edgeSeesLink is true if no proxy is between them.
+	// edgeSeesLink is true if the round trips show that no proxy is between them.
 	edgeAdapts, edgeSeesLink                  bool
 	delegationTime, overloadTime, ownDuration time.Duration
 	// overrideTime is when the ladder last left the edge's rendition.
@@ -187,8 +189,9 @@ func (l *Ladder) ObserveRoundTrips(atViewer, atEdge time.Duration) {
 
 // IsDelegated reports whether the edge selects the rendition. The caller then requests audio and video
 // in one response, up to Highest, and passes each switch to Follow. The ladder only checks that video keeps up.
+// That needs a path without a proxy, in whose buffer audio would wait behind video.
 func (l *Ladder) IsDelegated(now time.Duration) bool {
-	return l.edgeAdapts && now >= l.delegationTime && l.findLowest(false) != AudioOnly
+	return l.edgeAdapts && (l.IsDirect || l.edgeSeesLink) && now >= l.delegationTime && l.findLowest(false) != AudioOnly
 }
 
 // Highest returns the highest rendition that MaxBitrate allows.
@@ -448,14 +451,10 @@ func (l *Ladder) stepDown(now time.Duration, bandwidth float64) bool {
 	return true
 }
 
-// overrideEdge reports whether the ladder leaves the edge's rendition, whose video arrives at bandwidth. If
-// the edge does not see the link, the ladder also ends the delegation for a while.
+// overrideEdge reports whether the ladder leaves the edge's rendition, whose video arrives at bandwidth.
+// If it has done so recently, it also ends the delegation for a while.
 func (l *Ladder) overrideEdge(now time.Duration, bandwidth float64) bool {
-	maxLag := maxAudioLag
-	if l.edgeSeesLink {
-		maxLag = maxDirectAudioLag
-	}
-	if l.constrainedTime = now; l.overloadTime == never || l.AudioLag < maxLag {
+	if l.constrainedTime = now; l.overloadTime == never || l.AudioLag < maxAudioLag {
 		l.overloadTime = now
 	}
 	// The edge cannot recall what it has sent into a link that has collapsed.
@@ -463,12 +462,24 @@ func (l *Ladder) overrideEdge(now time.Duration, bandwidth float64) bool {
 	if now-l.overloadTime < maxEdgeOverload && !isCollapse {
 		return false
 	}
-	// One overload of a link that the edge sees may be the end of an outage.
-	if !l.edgeSeesLink || !isCollapse && now-l.overrideTime < constraintMemory {
+	// One overload may be the end of an outage.
+	if now-l.overrideTime < constraintMemory {
 		l.delegationTime, l.ownDuration = now+l.ownDuration, min(2*l.ownDuration, maxOwnDuration)
 	}
 	l.overloadTime, l.overrideTime = never, now
 	return true
+}
+
+// ObserveCongestion records that the path has fallen behind while it delivered throughput bit/s in all.
+func (l *Ladder) ObserveCongestion(now time.Duration, throughput int) {
+	if l.constrainedTime = now; l.current != AudioOnly {
+		l.stepDown(now, congestedShare*float64(throughput))
+	}
+}
+
+// PostponeStepUp keeps the ladder from adding load to a path that is behind at now.
+func (l *Ladder) PostponeStepUp(now time.Duration) {
+	l.lastSwitch, l.nextProbe = now, max(l.nextProbe, now+l.probeInterval)
 }
 
 // ObserveLateKeyframe records that a keyframe did not reach the edge in time, and returns true after a step

@@ -22,6 +22,9 @@ type vector[Step any] struct {
 	Budget, Tolerance time.Duration
 	MinDelay          time.Duration `json:"min_delay"`
 	Position          Planner
+	Bitrate           int
+	HasHeartbeats     bool          `json:"has_heartbeats"`
+	CatchUpTime       time.Duration `json:"catch_up_time"`
 	Steps             []Step
 }
 
@@ -57,6 +60,7 @@ func TestLadderVectors(t *testing.T) {
 		ladder := New(vector.InitialBandwidth)
 		ladder.MaxBitrate = vector.MaxBitrate
 		ladder.SetEdgeAdapts(vector.EdgeAdapts)
+		ladder.ObserveRoundTrips(time.Second, time.Second)
 		for _, step := range vector.Steps {
 			result := false
 			ladder.AudioLag = step.AudioLag * time.Millisecond

@@ -42,10 +42,12 @@ type Session struct {
 	BudgetMilliseconds int64 `json:"budget_ms"`
 	// IsImmediate is true if the channel shows frames before they are saved.
 	IsImmediate bool `json:"immediate,omitempty"`
-	// Adapts is true if the edge supports Request.MaxRendition.
+	// Adapts is true if the edge supports Request.MaxRendition, and has seen no sign of a proxy.
 	Adapts bool `json:"adapts,omitempty"`
-	// RoundTripMicroseconds is that of the edge's end of the connection, or 0 if it is unknown. It is below the viewer's behind a proxy.
+	// RoundTripMicroseconds is the lowest at the edge's end of the connection, or 0 if it is unknown. It is below the viewer's behind a proxy.
 	RoundTripMicroseconds int64 `json:"round_trip_us,omitempty"`
+	// PeerPort is the TCP port from which the request reached the edge, or 0 if it is unknown. If it is the viewer's, no proxy is between them.
+	PeerPort int `json:"peer_port,omitempty"`
 	ReportSchedule
 	// Position is nil, and Tracks is empty, while the edge has no live media.
 	Position *Position `json:"position"`

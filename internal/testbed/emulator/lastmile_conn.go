@@ -39,7 +39,15 @@ func newLastMileConn(server net.Conn, uplink, downlink route) *lastMileConn {
 	return c
 }
 
-func (c *lastMileConn) LocalAddr() net.Addr  { return c.server.LocalAddr() }
+// LocalAddr is the address that the server sees, unless the connection passes a second link. That link
+// has a buffer which the server does not feel, so it acts as a proxy, and has an address of its own.
+func (c *lastMileConn) LocalAddr() net.Addr {
+	if _, isChained := c.server.(*lastMileConn); isChained {
+		return c.Conn.LocalAddr()
+	}
+	return c.server.LocalAddr()
+}
+
 func (c *lastMileConn) RemoteAddr() net.Addr { return c.server.RemoteAddr() }
 
 func (c *lastMileConn) Read(buffer []byte) (int, error) {

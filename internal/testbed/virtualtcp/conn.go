@@ -42,6 +42,7 @@ type Conn struct {
 	arrivalCount, ackedCount int
 	readDeadline             time.Time
 	isClosed, isReset        bool
+	unsentLimit              int
 }
 
 // Dial performs the handshake over lastMile, and returns the ends of the client and of the server.
@@ -59,7 +60,7 @@ func Dial(ctx context.Context, lastMile *emulator.LastMile) (*Conn, *Conn, error
 		case <-answered:
 			client.lock(func() {
 				for _, end := range []*Conn{client, server} {
-					end.early = map[int64][]byte{}
+					end.early, end.unsentLimit = map[int64][]byte{}, unsentLimit
 					end.sender.start(end, max(time.Since(start), time.Microsecond))
 				}
 			})()
@@ -151,7 +152,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()
 	for ; !c.isClosed && !c.isReset; c.changed.Wait() {
-		if len(c.sender.unsent) < unsentLimit {
+		if len(c.sender.unsent) < c.unsentLimit {
 			c.sender.write(data)
 			return len(data), nil
 		}
