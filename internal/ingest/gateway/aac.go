@@ -84,7 +84,7 @@ func (r *aacReader) readADTS(data []byte) (frames [][]byte) {
 // removeChecksums returns ADTS frames without their CRC, which the codec library does not accept (ISO 14496-3, 1.A.2.2).
 func removeChecksums(data []byte) (stripped []byte) {
 	for len(data) > adtsHeaderSize && data[1]&1 == 0 {
-		size := int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5])>>5
+		size, _ := bitstream.MeasureADTSFrame(data)
 		if size <= adtsHeaderSize+adtsChecksumSize || size > len(data) {
 			break
 		}

@@ -69,6 +69,9 @@ type pictureAssembler struct {
 	hasStarted, sendsWhole, hasSentSplit bool
 	needsJoinPoint                       bool
 	losses                               lossDetector
+	// firstField waits for the other field of its frame, and field identifies it.
+	firstField *picture
+	field      bitstream.Field
 	// completed is the pictures that the caller has not taken.
 	completed []*picture
 }
@@ -174,7 +177,7 @@ func (a *pictureAssembler) continuePicture(added *picture, sliceUnits [][]byte) 
 // flush completes the open picture.
 func (a *pictureAssembler) flush() {
 	if a.open != nil && a.completePicture(a.open) {
-		a.completed = append(a.completed, a.open)
+		a.pairFields(a.open)
 	}
 	a.open = nil
 }

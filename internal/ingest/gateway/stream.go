@@ -145,6 +145,7 @@ func (s *stream) writePacket(packet source.Packet) (err error) {
 func (s *stream) flush() (err error) {
 	for rank, video := range s.renditions {
 		video.assembler.flush()
+		video.assembler.flushField()
 		err = cmp.Or(err, s.writePictures(rank))
 	}
 	return cmp.Or(err, s.output.flush(s.now))

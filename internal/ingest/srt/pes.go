@@ -2,12 +2,13 @@ package srt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
 const (
@@ -16,94 +17,163 @@ const (
 	pesHeaderSize = 9
 	timestampSize = 5
 	timestampBits = 33
-	maxPESSize    = publish.MaxVideoFrameSize + pesHeaderSize + 255
+	// counterPeriod is the number of lost packets that the continuity counter does not show.
+	counterPeriod = 16
 )
 
-// elementaryStream assembles the PES packets of one PID.
-type elementaryStream struct {
-	isVideo bool
-	trackID uint8
-	// counter is the continuity counter of the latest packet, if hasPackets is true.
-	counter    byte
-	hasPackets bool
-	// pes is incomplete, or nil while the stream waits for a start. arrivedAt is the arrival of its latest packet.
-	pes       []byte
-	arrivedAt time.Time
-	// followingAudioTime is the decode time of the first audio after that packet, or 0.
-	followingAudioTime time.Duration
-	// decodeTime and compositionOffset are those of the latest PES with timestamps.
+var (
+	startCode = []byte{0, 0, 1}
+
+	errLostPackets = errors.New("the transport stream has lost packets; raise the encoder's SRT latency")
+	errPESHeader   = errors.New("a PES packet has no start code")
+	errPESLength   = errors.New("a PES packet is shorter than its length states")
+)
+
+// timestamp is that of a PES, whose data starts at offset of the stream's buffer.
+type timestamp struct {
+	offset                        int
 	decodeTime, compositionOffset time.Duration
 }
 
-// addPacket passes each PES that packet completes to write. It returns an error if media is lost.
-func (e *elementaryStream) addPacket(packet []byte, arrivedAt time.Time, write func(*elementaryStream, []byte)) (err error) {
-	isStart, hasAdaptation, hasPayload, counter := packet[1]&0x40 != 0, packet[3]&0x20 != 0, packet[3]&0x10 != 0, packet[3]&0xf
-	payload, isDiscontinuity := packet[4:], false
-	if hasAdaptation {
-		isDiscontinuity = payload[0] > 0 && payload[1]&0x80 != 0
-		payload = payload[min(1+int(payload[0]), len(payload)):]
-	}
-	isChecked := e.hasPackets && !isDiscontinuity
+// elementaryStream is the byte stream of one PID. A frame can start anywhere in a PES and span any number
+// of them. A PES gives only the timestamp of the first frame that starts in it, and a hint where a picture ends.
+type elementaryStream struct {
+	isVideo bool
+	trackID uint8
+	queue   *source.Queue
+	clock   *programClock
+
+	// counter and lastPayload are those of the latest packet, if lastPayload is not nil. maxLostPackets bounds those lost since.
+	counter        byte
+	lastPayload    []byte
+	maxLostPackets int
+	// header is the incomplete header of a PES. isInPES is false while the stream waits for the start of one.
+	header  []byte
+	isInPES bool
+	// pesSize is the data of the current PES so far, and remainingSize what its length adds to that, or -1 without a true length.
+	pesSize, remainingSize int
+	// endsPES is true if the latest packet has padding, as only the last of a PES needs.
+	endsPES bool
+	// hasOverflowed is true once a PES was longer than its length states.
+	hasOverflowed bool
+
+	// data starts with an incomplete frame, and timestamps are those in it that no frame has taken.
+	data       []byte
+	timestamps []timestamp
+	// arrivedAt is the arrival of the latest data. followingAudioTime is the decode time of the first audio after it, or 0.
+	arrivedAt          time.Time
+	followingAudioTime time.Duration
+
+	pictures pictureSplitter
+	// audioTime is the decode time of the next audio frame, or 0 if that is unknown.
+	audioTime time.Duration
+}
+
+func (e *elementaryStream) addPacket(header packetHeader, payload []byte, arrivedAt time.Time) {
 	// A multiplexer may send a packet twice.
-	if !hasPayload || isChecked && counter == e.counter && bytes.HasSuffix(e.pes, payload) {
-		return nil
+	if len(payload) == 0 || header.isDamaged || e.maxLostPackets == 0 && header.counter == e.counter && bytes.Equal(payload, e.lastPayload) {
+		return
 	}
-	if isChecked && counter != (e.counter+1)&0xf {
-		e.pes, err = nil, errors.New("the transport stream has lost packets; raise the encoder's SRT latency")
+	isConsecutive := header.counter == (e.counter+1)%counterPeriod && e.maxLostPackets < counterPeriod
+	switch {
+	case e.lastPayload == nil:
+	case !isConsecutive && (!header.isDiscontinuity || e.maxLostPackets > 0):
+		e.interrupt(errLostPackets)
+	case header.isStart && e.remainingSize > 0 && !e.endsPES:
+		e.interrupt(errPESLength)
 	}
-	e.counter, e.hasPackets = counter, true
-	if isStart {
-		e.flush(write)
-	} else if e.pes == nil {
-		return err
+	e.counter, e.lastPayload, e.maxLostPackets = header.counter, payload, 0
+	if header.isStart {
+		e.header, e.isInPES = make([]byte, 0, packetSize), true
 	}
-	e.pes, e.arrivedAt, e.followingAudioTime = append(e.pes, payload...), arrivedAt, 0
-	if size := findPESSize(e.pes); size > 0 && len(e.pes) >= size {
-		e.flush(write)
-	} else if len(e.pes) > maxPESSize {
-		e.pes, err = nil, fmt.Errorf("a frame exceeds the limit of %d bytes", publish.MaxVideoFrameSize)
+	if e.header != nil {
+		payload = e.readHeader(payload)
 	}
-	return err
-}
-
-func (e *elementaryStream) isUnbounded() bool { return findPESSize(e.pes) == 0 }
-
-func (e *elementaryStream) flush(write func(*elementaryStream, []byte)) {
-	if pes := e.pes; pes != nil {
-		e.pes = nil
-		write(e, pes)
+	if !e.isInPES || e.header != nil {
+		return
 	}
-}
-
-// findPESSize returns the size that the start of pes states, or 0.
-func findPESSize(pes []byte) int {
-	if len(pes) < pesPrefixSize || pes[4] == 0 && pes[5] == 0 {
-		return 0
-	}
-	return pesPrefixSize + int(pes[4])<<8 + int(pes[5])
-}
-
-type pesHeader struct {
-	hasTimestamps                  bool
-	decodeTicks, presentationTicks int64
-}
-
-func parsePES(pes []byte) (header pesHeader, data []byte, err error) {
-	size := findPESSize(pes)
-	if size == 0 {
-		size = len(pes)
-	}
-	if size > len(pes) || size < pesHeaderSize || !bytes.HasPrefix(pes, []byte{0, 0, 1}) || size < pesHeaderSize+int(pes[8]) {
-		return header, nil, fmt.Errorf("a PES packet of %d bytes is truncated or has no start code", len(pes))
-	}
-	fields, data := pes[pesHeaderSize:][:pes[8]], pes[pesHeaderSize+int(pes[8]):size]
-	if header.hasTimestamps = pes[7]&0x80 != 0 && len(fields) >= timestampSize; header.hasTimestamps {
-		header.presentationTicks = parseTimestamp(fields)
-		if header.decodeTicks = header.presentationTicks; pes[7]&0x40 != 0 && len(fields) >= 2*timestampSize {
-			header.decodeTicks = parseTimestamp(fields[timestampSize:])
+	hasPadding := header.hasStuffing
+	if surplus := payload[min(max(e.remainingSize, 0), len(payload)):]; e.remainingSize >= 0 && len(surplus) > 0 {
+		if bytes.Count(surplus, []byte{0xff}) == len(surplus) && !e.hasOverflowed {
+			payload, hasPadding = payload[:e.remainingSize], true
+		} else {
+			// Some encoders state the length of a large picture modulo 2^16.
+			e.remainingSize, e.hasOverflowed = -1, true
 		}
 	}
-	return header, data, nil
+	if e.remainingSize > 0 {
+		e.remainingSize -= len(payload)
+	}
+	if len(payload) == 0 {
+		return
+	}
+	e.endsPES, e.followingAudioTime = hasPadding, 0
+	if e.isVideo {
+		e.addVideo(payload, arrivedAt)
+	} else {
+		e.addAudio(payload, arrivedAt)
+	}
+}
+
+// readHeader adds payload to the header of a PES, and returns the data that follows the header.
+func (e *elementaryStream) readHeader(payload []byte) (data []byte) {
+	pes := append(e.header, payload...)
+	if e.header = pes; len(pes) < pesHeaderSize || len(pes) < pesHeaderSize+int(pes[8]) {
+		return nil
+	}
+	if e.header = nil; !bytes.HasPrefix(pes, startCode) {
+		e.interrupt(errPESHeader)
+		return nil
+	}
+	fields, data := pes[pesHeaderSize:][:pes[8]], pes[pesHeaderSize+int(pes[8]):]
+	e.pictures.previousPESSize, e.pesSize = e.pesSize, 0
+	e.remainingSize = max(pesPrefixSize+int(binary.BigEndian.Uint16(pes[4:]))-pesHeaderSize-len(fields), -1)
+	if pes[7]&0x80 != 0 && len(fields) >= timestampSize {
+		added, presentationTicks := timestamp{offset: len(e.data)}, parseTimestamp(fields)
+		decodeTicks := presentationTicks
+		if pes[7]&0x40 != 0 && len(fields) >= 2*timestampSize {
+			decodeTicks = parseTimestamp(fields[timestampSize:])
+		}
+		added.decodeTime, added.compositionOffset = e.clock.convert(decodeTicks, presentationTicks)
+		e.timestamps = append(slices.DeleteFunc(e.timestamps, func(earlier timestamp) bool { return earlier.offset == added.offset }), added)
+	}
+	return data
+}
+
+// takeTimestamp removes the timestamps up to offset, and returns the last of them.
+func (e *elementaryStream) takeTimestamp(offset int) (taken timestamp, found bool) {
+	for ; len(e.timestamps) > 0 && e.timestamps[0].offset <= offset; e.timestamps = e.timestamps[1:] {
+		taken, found = e.timestamps[0], true
+	}
+	return taken, found
+}
+
+// takeData removes the first size bytes of e.data.
+func (e *elementaryStream) takeData(size int) (data []byte) {
+	data, e.data = e.data[:size:size], e.data[size:]
+	for position := range e.timestamps {
+		e.timestamps[position].offset -= size
+	}
+	return data
+}
+
+// interrupt drops the incomplete frame, and waits for the next PES. It reports cause, unless that is nil.
+func (e *elementaryStream) interrupt(cause error) {
+	e.flushPicture()
+	e.writeUntimedPictures()
+	if cause != nil {
+		e.queue.ReportMalformed(e.isVideo, cause)
+	}
+	e.data, e.timestamps, e.header, e.isInPES, e.endsPES, e.remainingSize, e.pesSize, e.audioTime = nil, nil, nil, false, false, -1, 0, 0
+	e.pictures.unit, e.pictures.latest = accessUnit{}, timestamp{}
+}
+
+// finish ends the stream. isFlushed is true if the encoder is known to have sent all that it had.
+func (e *elementaryStream) finish(isFlushed bool) {
+	if e.pictures.unit.hasSlice && e.maxLostPackets == 0 && (e.endsPES || e.remainingSize == 0 || isFlushed && e.remainingSize < 0) {
+		e.writeAccessUnit(len(e.data), e.arrivedAt)
+	}
+	e.interrupt(nil)
 }
 
 func parseTimestamp(field []byte) int64 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// minLatency is the time that a lost datagram has for its retransmissions, unless the encoder asks for more.
 	minLatency = 300 * time.Millisecond
+	// maxLatency is below the library's idle timeout of 5 s, which discards the datagrams that wait for their latency.
+	maxLatency = 4 * time.Second
 	// maxUnauthenticated limits the requests that wait for the check of their stream key.
 	maxUnauthenticated = 1024
 	// lingerSeconds makes an encoder retransmit its last datagrams before it exits.
@@ -41,9 +44,10 @@ type Server struct {
 }
 
 // Listen binds the UDP address, whose host is empty or an IP address.
-func Listen(address string) (*Server, error) {
+func Listen(address string, logger *slog.Logger) (*Server, error) {
 	config := gosrt.DefaultConfig()
 	config.ReceiverLatency, config.ListenerControl = minLatency, configureSocket
+	config.Logger = newHandshakeLog(logger)
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("listen for SRT on %s: %w", address, err)
@@ -114,8 +118,8 @@ type connection struct {
 	*source.Queue
 	handshake    gosrt.ConnRequest
 	endHandshake func()
-	// conn is nil before Accept.
-	conn   gosrt.Conn
+	// input is nil before Accept.
+	input  *datagramReader
 	reader sync.WaitGroup
 }
 
@@ -125,22 +129,23 @@ func (c *connection) Accept() error {
 	if err != nil {
 		return fmt.Errorf("accept the SRT connection: %w", err)
 	}
-	c.conn = conn
-	var statistics gosrt.Statistics
-	conn.Stats(&statistics)
-	latency := time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
-	c.reader.Go(func() { c.Finish(readTransportStream(conn, latency, c.Queue)) })
+	c.input = &datagramReader{conn: conn}
+	latency := time.Duration(c.input.readStatistics().Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+	if latency > maxLatency {
+		return fmt.Errorf("the encoder's SRT latency of %s exceeds the limit of %s", latency, maxLatency)
+	}
+	c.reader.Go(func() { c.Finish(readTransportStream(c.input, latency, c.Queue)) })
 	return nil
 }
 
-func (c *connection) Interrupt() { c.Finish(io.EOF) }
+func (c *connection) Interrupt() { c.input.stop() }
 
 func (c *connection) Close(reason error) {
 	defer c.endHandshake()
 	c.Finish(io.EOF)
 	switch {
-	case c.conn != nil:
-		c.conn.Close()
+	case c.input != nil:
+		c.input.conn.Close()
 		c.reader.Wait()
 	case errors.Is(reason, client.ErrUnauthorized):
 		c.handshake.Reject(packet.REJX_UNAUTHORIZED)

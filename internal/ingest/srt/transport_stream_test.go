@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,14 +16,36 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 const videoPID, audioPID = 256, 257
 
-type storedStream struct{ io.Reader }
+// storedDatagrams is a datagramSource. A nil element is lost, and an empty one is a timeout.
+type storedDatagrams [][]byte
 
-func (storedStream) SetReadDeadline(time.Time) error { return nil }
+func (s *storedDatagrams) readDatagram() (data []byte, lostCount int, err error) {
+	for ; len(*s) > 0; lostCount++ {
+		if data, *s = (*s)[0], (*s)[1:]; len(data) > 0 {
+			return data, lostCount, nil
+		} else if data != nil {
+			return nil, 0, os.ErrDeadlineExceeded
+		}
+	}
+	return nil, 0, io.EOF
+}
+
+// encodePicture returns an access unit of size bytes, or the least that it needs, whose content follows from number.
+func encodePicture(number, size int) []byte {
+	picture := []byte{0, 0, 1, 9, 0xf0, 0, 0, 1, 0x41, 0x80 | byte(number>>7), 0x80 | byte(number)}
+	return append(picture, bytes.Repeat([]byte{0x80 | byte(number), syncByte}, size)[:max(size-len(picture), 0)]...)
+}
+
+// encodeAudioFrame returns an ADTS frame of 48 kHz with size bytes of content.
+func encodeAudioFrame(number, size int) []byte {
+	return bitstream.AddADTSHeader([]byte{0x11, 0x90}, append([]byte{byte(number >> 7), byte(number & 0x7f)}, bytes.Repeat([]byte{0x21, syncByte}, size)[:size]...))
+}
 
 type testFrame struct {
 	isVideo                  bool
@@ -54,8 +77,12 @@ func multiplex(t require.TestingT, videoType, audioType astits.StreamType, frame
 }
 
 func demultiplex(stream []byte) (packets []source.Packet, malformedCount int, err error) {
+	return demultiplexDatagrams(slices.Collect(slices.Chunk(stream, 7*packetSize)))
+}
+
+func demultiplexDatagrams(datagrams storedDatagrams) (packets []source.Packet, malformedCount int, err error) {
 	queue := source.NewQueue()
-	go func() { queue.Finish(readTransportStream(storedStream{bytes.NewReader(stream)}, 0, queue)) }()
+	go func() { queue.Finish(readTransportStream(&datagrams, 0, queue)) }()
 	for {
 		if packet, err := queue.ReadPacket(); err == nil && packet.IsConfig {
 			continue
@@ -79,7 +106,9 @@ func TestEveryFrameKeepsItsDataAndTimesAcrossTheWrap(t *testing.T) {
 			if frame.isVideo {
 				size, frame.compositionOffset = size*rapid.SampledFrom([]int{1, 50}).Draw(t, "factor"), 9000*rapid.Int64Range(0, 3).Draw(t, "offset")
 			}
-			frame.data = bytes.Repeat([]byte{byte(index), syncByte}, size)[:size]
+			if frame.data = encodeAudioFrame(index, size); frame.isVideo {
+				frame.data = encodePicture(index, size)
+			}
 			frames = append(frames, frame)
 		}
 		packets, malformedCount, err := demultiplex(multiplex(t, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, frames))
@@ -98,7 +127,7 @@ func TestEveryFrameKeepsItsDataAndTimesAcrossTheWrap(t *testing.T) {
 
 func generateVideoFrames(count, size int) (frames []testFrame) {
 	for index := range count {
-		frames = append(frames, testFrame{isVideo: true, ticks: int64(index) * 3000, data: bytes.Repeat([]byte{byte(index)}, size)})
+		frames = append(frames, testFrame{isVideo: true, ticks: int64(index) * 3000, data: encodePicture(index, size)})
 	}
 	return frames
 }
@@ -109,11 +138,11 @@ func TestLostPacketIsReportedAndCostsOneFrame(t *testing.T) {
 	packets, malformedCount, _ := demultiplex(slices.Delete(stream, middle, middle+packetSize))
 	require.Equal(t, 1, malformedCount)
 	require.Len(t, packets, 2)
-	require.Equal(t, bytes.Repeat([]byte{2}, 2000), packets[1].Data)
+	require.Equal(t, encodePicture(2, 2000), packets[1].Data)
 }
 
 func TestOversizedFrameIsDropped(t *testing.T) {
-	frames := append(generateVideoFrames(1, maxPESSize+1000), generateVideoFrames(1, 10)...)
+	frames := append(generateVideoFrames(1, maxAccessUnitSize+1000), generateVideoFrames(1, 10)...)
 	packets, malformedCount, _ := demultiplex(multiplex(t, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, frames))
 	require.Equal(t, 1, malformedCount)
 	require.Len(t, packets, 1)
@@ -132,7 +161,7 @@ func TestUnsupportedInputIsRefusedWithItsCause(t *testing.T) {
 }
 
 func FuzzTransportStream(f *testing.F) {
-	f.Add(multiplex(f, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, append(generateVideoFrames(2, 300), testFrame{data: []byte{1}})))
+	f.Add(multiplex(f, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, append(generateVideoFrames(2, 300), testFrame{data: encodeAudioFrame(0, 1)})))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		packets, _, err := demultiplex(stream)
 		require.Error(t, err)
@@ -152,7 +181,7 @@ func TestPictureWithoutALengthDoesNotWaitForTheNextOne(t *testing.T) {
 	// The multiplexer gives no length to a picture of this size.
 	frames := generateVideoFrames(1, 70_000)
 	for index := range audioCount {
-		frames = append(frames, testFrame{ticks: int64(index) * audioTicks, data: []byte{1}})
+		frames = append(frames, testFrame{ticks: int64(index) * audioTicks, data: encodeAudioFrame(index, 1)})
 	}
 	packets, _, _ := demultiplex(multiplex(t, astits.StreamTypeH264Video, astits.StreamTypeAACAudio, frames))
 	position := slices.IndexFunc(packets, func(packet source.Packet) bool { return packet.IsVideo })

@@ -33,3 +33,15 @@ func ReadADTSConfig(data []byte) []byte {
 	config, _ := (&mpeg4audio.AudioSpecificConfig{Type: packets[0].Type, SampleRate: packets[0].SampleRate, ChannelConfig: packets[0].ChannelConfig}).Marshal()
 	return config
 }
+
+// MeasureADTSFrame returns the size, with its header, and the sample rate of the ADTS frame that starts data. The size is 0 without a valid header.
+func MeasureADTSFrame(data []byte) (size, sampleRate int) {
+	sampleRates := [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
+	if !HasADTSHeader(data) {
+		return 0, 0
+	}
+	if size, sampleRate = int(data[3]&3)<<11|int(data[4])<<3|int(data[5])>>5, sampleRates[data[2]>>2&0xf]; size <= ADTSHeaderSize || sampleRate == 0 {
+		return 0, 0
+	}
+	return size, sampleRate
+}

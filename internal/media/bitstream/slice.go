@@ -80,8 +80,29 @@ func ParseSliceHeader(unit []byte) (SliceHeader, error) {
 // ReadFrameNumber returns frame_num of a slice whose SPS is sps, or 0 if it is cut off. An IDR picture has 0, and the next picture 1.
 func ReadFrameNumber(unit []byte, sps *h264.SPS) uint64 {
 	reader := newHeaderReader(unit)
-	if reader.readSliceHeader(); sps.SeparateColourPlaneFlag {
-		reader.readBits(2) // colour_plane_id
+	return reader.readFrameNumber(sps)
+}
+
+func (r *headerReader) readFrameNumber(sps *h264.SPS) uint64 {
+	if r.readSliceHeader(); sps.SeparateColourPlaneFlag {
+		r.readBits(2) // colour_plane_id
 	}
-	return reader.readBits(sps.Log2MaxFrameNumMinus4 + 4)
+	return r.readBits(sps.Log2MaxFrameNumMinus4 + 4)
+}
+
+// Field identifies a field picture. The two fields of a frame have one FrameNumber.
+type Field struct {
+	FrameNumber uint64
+	IsBottom    bool
+}
+
+// ReadField reports whether a slice whose SPS is sps belongs to a field picture.
+func ReadField(unit []byte, sps *h264.SPS) (field Field, isField bool) {
+	if sps.FrameMbsOnlyFlag {
+		return Field{}, false
+	}
+	reader := newHeaderReader(unit)
+	field.FrameNumber = reader.readFrameNumber(sps)
+	isField, field.IsBottom = reader.readBits(1) == 1, reader.readBits(1) == 1
+	return field, isField && reader.err == nil
 }

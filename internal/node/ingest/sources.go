@@ -23,7 +23,7 @@ func (s *Service) ListenForSources() (services []func(context.Context) error, er
 		if err != nil {
 			return nil, err
 		}
-		server, err := srt.Listen(address)
+		server, err := srt.Listen(address, s.env.Logger)
 		if err != nil {
 			return nil, err
 		}
