@@ -6,7 +6,10 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -49,10 +52,34 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
+// escapeUnprintable replaces line breaks, terminal escapes and direction marks with their Go escapes.
+func escapeUnprintable(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if quoted := strconv.QuoteRuneToGraphic(character); strconv.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(quoted[1 : len(quoted)-1])
+		}
+	}
+	return escaped.String()
+}
+
+// formatEvent quotes an ID or a type that would read as several fields.
+func formatEvent(event client.TimedEvent) string {
+	quote := func(field string) string {
+		if strings.ContainsFunc(field, unicode.IsSpace) || strings.HasPrefix(field, `"`) {
+			return strconv.Quote(field)
+		}
+		return field
+	}
+	return fmt.Sprintf("%s %s %s", quote(event.ID), quote(event.Type), event.Data)
+}
+
 // watchChannel prints what a viewer plays. It fails if nothing has played.
 func watchChannel(ctx context.Context, options client.ViewerOptions, output io.Writer) error {
 	printLine := func(format string, arguments ...any) {
-		fmt.Fprintf(output, "%s  %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(output, "%s  %s\n", time.Now().Format("15:04:05.000"), escapeUnprintable(fmt.Sprintf(format, arguments...)))
 	}
 	rung := client.RungHold
 	var printedAt time.Time
@@ -72,7 +99,7 @@ func watchChannel(ctx context.Context, options client.ViewerOptions, output io.W
 			rung = next
 			printLine("rung %s", rung)
 		},
-		OnTimedEvent: func(event client.TimedEvent) { printLine("event %s %s %s", event.ID, event.Type, event.Data) },
+		OnTimedEvent: func(event client.TimedEvent) { printLine("event %s", formatEvent(event)) },
 		OnPlayed: func(played client.ViewerPlayed) {
 			if rung != client.RungHold && played.Start.Sub(printedAt) >= time.Second {
 				printedAt = played.Start

@@ -9,6 +9,7 @@ import {
   describeUplink,
   describeViewers,
   formatDuration,
+  isolateText,
   MISSING_KEY,
   type Notice,
 } from "./text";
@@ -197,7 +198,10 @@ class SellerPage {
     const list = getElement("events");
     for (const { type, data } of events) {
       const item = document.createElement("li");
-      item.append(Object.assign(document.createElement("strong"), { textContent: type }), ` ${describeEventData(data)}`);
+      item.append(
+        Object.assign(document.createElement("strong"), { textContent: isolateText(type) }),
+        ` ${describeEventData(data)}`,
+      );
       list.prepend(item);
       list.children[MAX_EVENT_COUNT]?.remove();
     }

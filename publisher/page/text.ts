@@ -71,12 +71,19 @@ export function describeViewers(status: ChannelStatus | undefined): string {
   return `${count} ${count === "1" ? "viewer" : "viewers"}`;
 }
 
+/** Keeps a user's text from changing the direction or the order of the text around it. */
+export function isolateText(text: string): string {
+  const plain = text.replace(/[\u202a-\u202e\u2066-\u2069]/gu, "").replace(/[\p{Cc}\u2029]/gu, " ");
+  return /^[ -~]*$/.test(plain) ? plain : `\u2068${plain}\u2069`;
+}
+
 /** Returns an event's JSON data as one line. */
 export function describeEventData(data: unknown): string {
-  const formatValue = (value: unknown) => (typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? ""));
+  const formatValue = (value: unknown) =>
+    isolateText(typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? ""));
   if (typeof data !== "object" || data === null || Array.isArray(data)) return formatValue(data);
   return Object.entries(data)
-    .map(([key, value]) => `${key}: ${formatValue(value)}`)
+    .map(([key, value]) => `${isolateText(key)}: ${formatValue(value)}`)
     .join(", ");
 }
 

@@ -71,7 +71,8 @@ func describeFields(body []byte) map[string]any {
 	for name, value := range fields {
 		switch typed := value.(type) {
 		case nil, bool, float64:
-			if name == "data" {
+			// The decoder of a request matches keys in any case.
+			if strings.EqualFold(name, "data") {
 				value = "omitted"
 			}
 		case string:
