@@ -464,7 +464,7 @@ components:
           schema: {type: object, required: [url], properties: {url: {type: string}, secret: {type: string}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"}
-    Subject: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~@:+-]{0,63}$", description: Names a viewer.}
+    Subject: {type: string, maxLength: 255, description: "Names a viewer, in at most 255 bytes of UTF-8."}
     ListedShow:
       type: object
       additionalProperties: false

@@ -29,9 +29,6 @@ const (
 // streamKeyPattern allows the characters that encoders pass through a URL unchanged.
 var streamKeyPattern = regexp.MustCompile(`^[A-Za-z0-9._~-]*$`)
 
-// subjectPattern allows user IDs and e-mail addresses that need no escaping in a path.
-var subjectPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._~@:+-]{0,63}$`)
-
 // chooseStreamKey validates requested, or generates a key if it is nil.
 func chooseStreamKey(requested *string) (string, error) {
 	switch {
@@ -75,8 +72,8 @@ func (s *Server) enforceForViewers(ctx context.Context, channel *cluster.Channel
 }
 
 func validateSubject(subject string) error {
-	if !subjectPattern.MatchString(subject) {
-		return httpjson.Errorf(http.StatusBadRequest, "subject %.80q must be 1 to 64 letters, digits or characters of %q, and start with a letter or digit", subject, "._~@:+-")
+	if err := auth.ValidateSubject(subject); err != nil {
+		return &httpjson.Error{Status: http.StatusBadRequest, Err: err}
 	}
 	return nil
 }
@@ -140,7 +137,7 @@ func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) err
 	if request.LifetimeSeconds < 1 || request.LifetimeSeconds > maxTokenSeconds {
 		return httpjson.Errorf(http.StatusBadRequest, "ttl_seconds %d must be from 1 to %d", request.LifetimeSeconds, maxTokenSeconds)
 	}
-	if err := validateSubject(request.Subject); err != nil && request.Subject != "" {
+	if err := validateSubject(request.Subject); err != nil {
 		return err
 	}
 	channel, err := s.findConfirmedChannel(r)

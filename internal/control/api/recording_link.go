@@ -47,7 +47,10 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 
 func (s *Server) getLinkedRecording(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
-	query := r.URL.Query()
+	query, err := parseQuery(r)
+	if err != nil {
+		return err
+	}
 	grant, err := s.apiTokens.VerifyGrant(auth.ScopeRecordings, query.Get(auth.TokenParameter), formatRecordingResource(r.PathValue("id")), s.env.Transport.Now())
 	if err != nil {
 		return errInvalidRecordingLink

@@ -135,6 +135,11 @@ func (s *Server) listRoutes() map[auth.Scope]map[string]httpjson.HandlerFunc {
 		}
 		routes[scope][pattern] = handler
 	}
+	for _, handlers := range routes {
+		for pattern, handler := range handlers {
+			handlers[pattern] = refuseIgnoredInput(pattern, handler)
+		}
+	}
 	return routes
 }
 

@@ -57,12 +57,8 @@ func LoadAPITokens(path string) (*APITokens, error) {
 }
 
 func parseAPITokens(path, content string) (tokens []apiToken, err error) {
-	for index, line := range strings.Split(content, "\n") {
-		words := strings.Fields(strings.TrimPrefix(line, "\ufeff"))
-		if len(words) == 0 {
-			continue
-		}
-		token, err := parseAPIToken(words, index+1)
+	for lineNumber, words := range splitLines(content) {
+		token, err := parseAPIToken(words, lineNumber)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		} else if err := validateSecret(path, len(tokens), token.secret); err != nil {

@@ -3,6 +3,7 @@ package auth
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,4 +100,31 @@ func TestFingerprintOfATokenIsThatOfEarlierReleases(t *testing.T) {
 	require.Equal(t, fingerprintSecrets([]string{
 		firstSecret + " [channels cluster events placement playback read recordings]", secondSecret + " [channels read]",
 	}), fingerprints)
+}
+
+func TestLabelsAndCommentsAreNoSecrets(t *testing.T) {
+	const secret, retired = "0123456789abcdef", "fedcba9876543210"
+	commented := "# rotated in the first week of 2027\r\n#" + retired + "\r\n  # " + retired + "\r\n" + secret + "\r\n"
+	secrets, err := parseSecrets("playback-key", []byte(commented))
+	require.NoError(t, err)
+	require.Equal(t, []string{secret}, secrets)
+	tokens, err := parseAPITokens("api-token", commented)
+	require.NoError(t, err)
+	require.Equal(t, []apiToken{{secret: secret, name: "line 4", scopes: allScopes}}, tokens)
+	for _, content := range []string{secret + " name=rotation-2027", secret + " " + retired, secret + "\nname=rotation-2027", "#" + retired} {
+		_, err := parseSecrets("playback-key", []byte(content))
+		require.Error(t, err, content)
+		require.NotContains(t, err.Error(), secret)
+	}
+}
+
+func TestTokenWhoseSubjectCannotBeRevokedIsRefused(t *testing.T) {
+	const secret = "0123456789abcdef"
+	now := time.Now()
+	for subject, isValid := range map[string]bool{"": true, "idp|17": true, "..": false, strings.Repeat("7", MaxSubjectBytes+1): false} {
+		token, err := signGrant(secret, "ch0", Grant{Subject: subject, Expiry: now.Add(time.Hour)})
+		require.NoError(t, err)
+		_, err = verifyGrant([]string{secret}, token, "ch0", now)
+		require.Equal(t, isValid, err == nil, "%q: %v", subject, err)
+	}
 }

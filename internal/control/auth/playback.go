@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -23,6 +24,17 @@ const signedAtTolerance = 2 * time.Second
 
 // notBeforeLeeway is how far the clock of a token's signer may be ahead of cluster time (RFC 7519, section 4.1.5).
 const notBeforeLeeway = 30 * time.Second
+
+// MaxSubjectBytes is the longest subject that can be revoked, and the longest "sub" of OpenID Connect.
+const MaxSubjectBytes = 255
+
+// ValidateSubject accepts the subjects that a path can name in a revocation.
+func ValidateSubject(subject string) error {
+	if len(subject) > MaxSubjectBytes || !utf8.ValidString(subject) || subject == "." || subject == ".." || subject == "/" {
+		return fmt.Errorf("subject %.80q must be at most %d bytes of UTF-8, and not \".\", \"..\" or \"/\"", subject, MaxSubjectBytes)
+	}
+	return nil
+}
 
 // Grant is what a playback token allows.
 type Grant struct {
@@ -105,6 +117,9 @@ func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant,
 	// Base64 decoding ignores line breaks, which must not reach a playlist.
 	if strings.ContainsAny(token, "\r\n") {
 		return Grant{}, fmt.Errorf("playback token for channel %s has a line break", channel)
+	}
+	if err := ValidateSubject(claims.Viewer); err != nil {
+		return Grant{}, fmt.Errorf("playback token for channel %s: %w", channel, err)
 	}
 	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation}
 	if seconds, err := claims.IssuedAt.Float64(); err == nil {

@@ -3,6 +3,7 @@ package auth
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/sobel-market/livedge/internal/network/pki"
@@ -11,7 +12,7 @@ import (
 // MinSecretLength applies to stream keys, API tokens and playback keys.
 const MinSecretLength = 16
 
-// Secrets is a file with one secret per line. Changes take effect within a
+// Secrets is a file with one secret per line, and comments that start with #. Changes take effect within a
 // second. While the file is unreadable or invalid, its last valid content stays
 // in force, with a warning in the log.
 type Secrets struct {
@@ -27,15 +28,28 @@ func LoadSecrets(path string) (*Secrets, error) {
 	return &Secrets{values}, nil
 }
 
-func parseSecrets(path string, content []byte) ([]string, error) {
-	values := strings.Fields(strings.TrimPrefix(string(content), "\ufeff"))
-	if len(values) == 0 {
-		return nil, fmt.Errorf("%s has no secret", path)
+// splitLines iterates over the number and the words of each line of content, except empty lines and comments.
+func splitLines(content string) iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		for index, line := range strings.Split(content, "\n") {
+			if words := strings.Fields(strings.TrimPrefix(line, "\ufeff")); len(words) > 0 && !strings.HasPrefix(words[0], "#") && !yield(index+1, words) {
+				return
+			}
+		}
 	}
-	for index, value := range values {
-		if err := validateSecret(path, index, value); err != nil {
+}
+
+func parseSecrets(path string, content []byte) (values []string, _ error) {
+	for lineNumber, words := range splitLines(string(content)) {
+		if len(words) > 1 || strings.HasPrefix(words[0], namePrefix) || strings.Contains(words[0], scopesPrefix) {
+			return nil, fmt.Errorf("%s: line %d must be one secret without a space or a label, or a comment that starts with #", path, lineNumber)
+		} else if err := validateSecret(path, len(values), words[0]); err != nil {
 			return nil, err
 		}
+		values = append(values, words[0])
+	}
+	if len(values) == 0 {
+		return nil, fmt.Errorf("%s has no secret", path)
 	}
 	return values, nil
 }
