@@ -6,7 +6,7 @@
 
 **Fix.**
 - A page by sequence ends at 16 KiB inside an entry, and each page is encoded once.
-- Every route that computes its response is charged to the connection, by measured time. A connection has about what a viewer costs, 0.1% of a core. Beyond that all connections share 10% of one core, which keeps a proxy's busy connections working, and then get 503. A playlist without known events is charged too, and is served with those events when no budget is left.
+- Every route that computes its response is charged to the connection, by measured time. A connection has about what a viewer costs, 0.1% of a core. Beyond that all connections share 10% of one core, which keeps a proxy's busy connections working, and wait for it. Answering 503 at once was tried first, and refused a viewer that paged through missed events on a slow machine. A playlist without known events is charged too, and is served with those events when no budget is left.
 - An HTTP/2 connection starts no response while it holds 128 KiB that only it has. Running streams are still polled, so audio does not wait.
 - Shared bodies that slow readers alone keep alive are bounded for each loop. `Host` and the sum of the targets are bounded.
 

@@ -14,6 +14,8 @@ const (
 	minComputeCharge = 20 * time.Microsecond
 	// maxComputeCharge keeps a pause of the process from using up a budget.
 	maxComputeCharge = 5 * time.Millisecond
+	// startOverdraft is how far the start of a request may exceed the shared budget. Its response then waits for the budget.
+	startOverdraft = 200 * time.Millisecond
 )
 
 // computeRate is a token bucket of processor time: 1/divisor of a core, and burst at once.
@@ -29,8 +31,8 @@ var (
 )
 
 // hasRoom takes the time at which the bucket is full again.
-func (r computeRate) hasRoom(refillTime *atomic.Int64, now time.Duration) bool {
-	return time.Duration(refillTime.Load())-now < r.burst*r.divisor
+func (r computeRate) hasRoom(refillTime *atomic.Int64, now, overdraft time.Duration) bool {
+	return time.Duration(refillTime.Load())-now < (r.burst+overdraft)*r.divisor
 }
 
 func (r computeRate) charge(refillTime *atomic.Int64, now, cost time.Duration) {
@@ -46,14 +48,14 @@ type computeBudget struct {
 }
 
 // spend runs compute and charges its time, unless no budget is left. connection is Request.BudgetValue, which is nil without a server.
-func (b *computeBudget) spend(connection *atomic.Int64, compute func()) (hasRun bool) {
+func (b *computeBudget) spend(connection *atomic.Int64, overdraft time.Duration, compute func()) (hasRun bool) {
 	if connection == nil {
 		compute()
 		return true
 	}
 	start, rate, refillTime := b.readClock(), connectionComputeRate, connection
-	if !rate.hasRoom(connection, start) {
-		if rate, refillTime = sharedComputeRate, &b.refillTime; !rate.hasRoom(refillTime, start) {
+	if !rate.hasRoom(connection, start, 0) {
+		if rate, refillTime = sharedComputeRate, &b.refillTime; !rate.hasRoom(refillTime, start, overdraft) {
 			return false
 		}
 	}

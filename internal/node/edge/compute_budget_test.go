@@ -21,9 +21,9 @@ func TestConnectionsBeyondTheirBudgetShareATenthOfACore(t *testing.T) {
 	var connections [10]atomic.Int64
 	for count := 0; now < time.Minute; count++ {
 		if now += 10 * time.Microsecond; count%10_000 == 0 {
-			require.True(t, budget.spend(new(atomic.Int64), func() {}), "another connection has its own budget")
+			require.True(t, budget.spend(new(atomic.Int64), 0, func() {}), "another connection has its own budget")
 		}
-		budget.spend(&connections[count%len(connections)], compute)
+		budget.spend(&connections[count%len(connections)], 0, compute)
 	}
 	assert.InDelta(t, 0.11, float64(spent)/float64(now), 0.01)
 }
@@ -52,4 +52,22 @@ func TestConnectionWithoutBudgetGetsOnlySharedResponses(t *testing.T) {
 	}
 	assert.False(t, isRefused(fmt.Sprintf("%saudio/%d.m4s", live, last.Index), ""))
 	assert.Equal(t, http.StatusOK, f.get("session").status, "another connection")
+}
+
+func TestResponseWaitsForTheBudget(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	var connection atomic.Int64
+	connection.Store(int64(time.Hour))
+	budget := &f.service.computeBudget
+	budget.readClock = func() time.Duration { return 0 }
+	budget.refillTime.Store(int64(sharedComputeRate.burst * sharedComputeRate.divisor))
+	served, output := &exchange{service: f.service}, &httpserver.Output{}
+	served.Start(&httpserver.Request{Method: []byte(http.MethodGet), Path: []byte("/edges"), BudgetValue: &connection})
+	defer served.Finish()
+	served.Poll(output)
+	require.Zero(t, output.Size())
+	budget.refillTime.Store(0)
+	served.Poll(output)
+	body, _ := output.Take(nil)
+	require.Contains(t, string(body), "edge-a")
 }

@@ -101,7 +101,7 @@ func (e *exchange) Start(request *httpserver.Request) {
 		e.deferred, e.startDeadline = request.Clone(), time.Now().Add(requestTimeout)
 	case !e.isComputed:
 		e.startRequest(request, requested)
-	case !e.service.computeBudget.spend(e.budget, func() { e.startRequest(request, requested) }):
+	case !e.service.computeBudget.spend(e.budget, startOverdraft, func() { e.startRequest(request, requested) }):
 		e.failure, e.isComputed = failureOverBudget, false
 	}
 }
@@ -244,12 +244,16 @@ func (e *exchange) explainUnauthorized(now time.Time) *failure {
 
 // Poll implements httpserver.Exchange.
 func (e *exchange) Poll(output *httpserver.Output) {
-	if e.isComputed && e.service.computeBudget.spend(e.budget, func() { e.pollRequest(output) }) {
-		return
-	} else if e.isComputed {
+	switch {
+	case !e.isComputed:
+		e.pollRequest(output)
+	case e.service.computeBudget.spend(e.budget, 0, func() { e.pollRequest(output) }):
+	case e.service.now().Sub(e.startTime) < requestTimeout:
+		output.Wait(&e.service.directorySignal, 0)
+	default:
 		e.respond, e.failure = nil, failureOverBudget
+		e.pollRequest(output)
 	}
-	e.pollRequest(output)
 }
 
 func (e *exchange) pollRequest(output *httpserver.Output) {

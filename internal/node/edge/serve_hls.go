@@ -57,7 +57,7 @@ func (e *exchange) pollPlaylist(output *httpserver.Output, current *view, now ti
 	}
 	if version.hasBody(edits) {
 		loadBody()
-	} else if !e.service.computeBudget.spend(e.budget, loadBody) {
+	} else if !e.service.computeBudget.spend(e.budget, 0, loadBody) {
 		edits.omittedEventCount = 0 // A player skips the events that it has.
 		loadBody()
 	}
