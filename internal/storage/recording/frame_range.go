@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -139,20 +140,26 @@ func (s *indexSummary) selectRanges(runs []Run, track media.Track) (ranges []*fr
 		if _, isKnown := s.eras[run.Session]; !isKnown {
 			s.eras[run.Session] = s.era
 		}
-		added.key = frameKey{s.eras[run.Session], run.Session, s.findPhase(track, run.Record.Entry.Index, run.IsBacklog), run.First}
+		added.key = frameKey{s.eras[run.Session], run.Session, s.findPhase(&run), run.First}
 		ranges = append(ranges, added)
 	}
 	return ranges
 }
 
-// findPhase returns how often track has changed between the host's frames and derived ones, which have the numbers of another
-// track, up to the entry at index. A backlog record has only the host's.
-func (s *indexSummary) findPhase(track media.Track, index uint64, isBacklog bool) int {
-	phase, _ := slices.BinarySearch(s.phaseStarts[track], index+1)
-	if isBacklog {
-		return phase &^ 1
+// findPhase returns how often the track has changed between the host's frames and derived ones, which have the numbers of another
+// track, before run. A backlog record has only the host's, which can be from before or after the derived frames of its entry's time.
+func (s *indexSummary) findPhase(run *Run) int {
+	starts := s.phaseStarts[run.Track]
+	phase := sort.Search(len(starts), func(position int) bool { return starts[position].index > run.Record.Entry.Index })
+	if !run.IsBacklog {
+		return phase
 	}
-	return phase
+	for ; phase > 0; phase-- {
+		if start := starts[phase-1]; start.session < run.Session || start.session == run.Session && !start.captureTime.After(run.GetStartTime()) {
+			break
+		}
+	}
+	return phase + phase%2
 }
 
 // loadedRange is a frameRange that has been read. frames is empty if its slot is.

@@ -43,8 +43,13 @@ type indexSummary struct {
 	// eras counts how often the sessions have decreased before each one, which takes a backward step of cluster time.
 	eras map[uint64]int
 	era  int
-	// phaseStarts has the indexes from which each track is derived and the host's, in turn.
-	phaseStarts [media.TrackCount][]uint64
+	// phaseStarts has the entries from which each track has derived frames and the host's, in turn.
+	phaseStarts [media.TrackCount][]phaseStart
+}
+
+type phaseStart struct {
+	index, session uint64
+	captureTime    time.Time
 }
 
 // offAirSpan is capture time without entries of a show. The file leaves out the part of it that has no frames.
@@ -98,8 +103,8 @@ func (s *indexSummary) addRecord(previous, record *media.IndexRecord) error {
 		s.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, getLater(entry.CaptureTime, getEndTime(&previous.Entry)), cause})
 	}
 	for _, trackEntry := range entry.Tracks {
-		if starts := &s.phaseStarts[trackEntry.Track]; trackEntry.IsDerived != (len(*starts)%2 == 1) {
-			*starts = append(*starts, entry.Index)
+		if starts := &s.phaseStarts[trackEntry.Track]; trackEntry.IsDerived != (len(*starts)%2 == 1) && (!trackEntry.IsDerived || trackEntry.FrameCount > 0) {
+			*starts = append(*starts, phaseStart{entry.Index, record.FindSession(), entry.CaptureTime})
 		}
 	}
 	for _, config := range entry.Configs {
