@@ -22,7 +22,7 @@ const (
 	callSilenceTimeout = 1500 * time.Millisecond
 	// maxControlCallBytes is the largest JSON body that may delay audio. Larger ones travel as Bulk.
 	maxControlCallBytes = 16 << 10
-	// maxRunningCalls limits the handlers that run at once on a node.
+	// maxRunningCalls limits the handlers of one flow that run at once on a node.
 	maxRunningCalls = 16384
 )
 
@@ -35,11 +35,17 @@ const (
 	outcomeStored
 	// outcomeRefused is outcomeError for a caller that may not use the method.
 	outcomeRefused
+	// outcomeBusy is ErrBusy. Earlier releases take it for outcomeDropped.
+	outcomeBusy
 )
 
 // ErrUnreachable reports a call whose peer is silent or whose connection
 // failed. The peer may or may not have run the handler.
 var ErrUnreachable = errors.New("peer is unreachable")
+
+// ErrBusy is an ErrUnreachable for a call whose handler did not run, because too many calls of its
+// method wait for the link or for the peer. An immediate retry would only add to them.
+var ErrBusy = fmt.Errorf("%w: too many calls of this method are waiting", ErrUnreachable)
 
 // RemoteError is the error that a call's handler returned.
 type RemoteError struct {
@@ -157,16 +163,18 @@ func (t *Transport) sendCall(ctx context.Context, peer, method string, body []by
 	// The incarnation keeps the ID from matching a response to this node's previous process.
 	id := t.incarnation>>32 + t.sequence.Add(1)
 	header := wire.AppendBytes(encodeFields(id, uint64(max(time.Until(deadline), 0).Microseconds())), method)
-	if acceptsChunks {
-		header = append(header, 1)
-	}
+	options := callOptions{acceptsChunks: acceptsChunks, isUrgent: ctx.Value(urgencyKey{}) != nil}
+	header, flow := options.appendTo(header), options.getFlow(method)
 	if err := checkMessageSize(header, body); err != nil {
 		return callResult{err: fmt.Errorf("call %s on %s: %w", method, peer, err)}
+	}
+	if t.isFlowFull(peer, flow) {
+		return callResult{err: fmt.Errorf("call %s on %s: %w", method, peer, ErrBusy)}
 	}
 	pending := &pendingCall{peer: peer, startedAt: t.clock.Monotonic(), result: make(chan callResult, 1)}
 	defer t.trackCall(id, pending)()
 	t.Send(peer, Message{
-		Kind: kindRequest, Class: classifyBody(preferred, body), IsCall: true, Header: header, Payload: body,
+		Kind: kindRequest, Class: classifyBody(preferred, body), IsCall: true, Flow: flow, Header: header, Payload: body,
 		IsCanceled: pending.hasEnded.Load, OnDrop: func() { pending.finish(callResult{err: ErrUnreachable}) },
 	})
 	select {
@@ -181,7 +189,7 @@ func (t *Transport) sendCall(ctx context.Context, peer, method string, body []by
 	if errors.Is(result.err, context.Canceled) {
 		t.Send(peer, Message{Kind: kindCancel, Header: encodeFields(id), Deadline: t.Now().Add(time.Second)})
 	}
-	if errors.Is(result.err, ErrUnreachable) && ctx.Err() != nil {
+	if errors.Is(result.err, ErrUnreachable) && !errors.Is(result.err, ErrBusy) && ctx.Err() != nil {
 		result.err = ctx.Err()
 	}
 	if _, isRemote := errors.AsType[*RemoteError](result.err); result.err != nil && !isRemote {
@@ -249,12 +257,19 @@ type callServer struct {
 	methods   sync.Map // of string to methodHandler
 	responses sync.Map // of callKey to storedResponse
 
-	mutex   sync.Mutex // guards running
-	running map[callKey]context.CancelFunc
+	mutex   sync.Mutex // guards the fields below
+	running map[callKey]runningCall
+	// runningCounts is indexed by flow.
+	runningCounts map[string]int
+}
+
+type runningCall struct {
+	flow   string
+	cancel context.CancelFunc
 }
 
 func (t *Transport) registerCallHandlers() {
-	t.server.running = map[callKey]context.CancelFunc{}
+	t.server.running, t.server.runningCounts = map[callKey]runningCall{}, map[string]int{}
 	t.Handle(kindRequest, t.handleRequest)
 	t.Handle(kindResponse, t.handleResponse)
 	t.Handle(kindCancel, t.handleCancel)
@@ -274,21 +289,23 @@ func (t *Transport) handleCancel(from string, header, _ []byte) {
 	})
 }
 
-func (s *callServer) startCall(key callKey, cancel context.CancelFunc) bool {
+func (s *callServer) startCall(key callKey, call runningCall) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.running) >= maxRunningCalls {
+	if s.runningCounts[call.flow] >= maxRunningCalls {
 		return false
 	}
-	s.running[key] = cancel
+	s.running[key] = call
+	s.runningCounts[call.flow]++
 	return true
 }
 
 func (s *callServer) endCall(key callKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if cancel := s.running[key]; cancel != nil {
-		cancel()
+	if call, found := s.running[key]; found {
+		call.cancel()
+		s.runningCounts[call.flow]--
 		delete(s.running, key)
 	}
 }
@@ -299,37 +316,37 @@ func (t *Transport) handleRequest(from string, header, body []byte) {
 	if fields.Err() != nil {
 		return
 	}
-	acceptsChunks := fields.Len() > 0 && fields.ReadUvarint() == 1
+	options := readCallOptions(&fields)
 	if err := t.authorizeCall(from, method); err != nil {
-		t.sendResponse(from, id, Control, outcomeRefused, []byte(err.Error()))
+		t.sendResponse(from, id, refusalFlow, Control, outcomeRefused, []byte(err.Error()))
 		return
 	}
 	stored, found := t.server.methods.Load(method)
 	if !found {
-		t.respond(from, id, Control, nil, fmt.Errorf("node %s %s %q", t.self.Name, unknownMethodText, method))
+		t.respond(from, id, refusalFlow, Control, nil, fmt.Errorf("node %s %s %q", t.self.Name, unknownMethodText, method))
 		return
 	}
-	handler, key := stored.(methodHandler), callKey{from, id}
+	handler, key, flow := stored.(methodHandler), callKey{from, id}, options.getFlow(method)
 	ctx, cancel := context.WithTimeout(t.lifetime, min(timeout, maxCallDuration))
-	if !t.server.startCall(key, cancel) {
+	if t.isFlowFull(from, flow) || !t.server.startCall(key, runningCall{flow, cancel}) {
 		cancel()
-		t.respond(from, id, Control, nil, fmt.Errorf("node %s is running the limit of %d calls", t.self.Name, maxRunningCalls))
+		t.sendResponse(from, id, refusalFlow, Control, outcomeBusy, nil)
 		return
 	}
 	go func() {
 		defer t.server.endCall(key)
 		switch response, err := handler.run(ctx, from, body); {
 		case ctx.Err() != nil: // A caller whose context has ended reports that itself.
-		case err == nil && acceptsChunks && len(response) > minChunkBytes:
+		case err == nil && options.acceptsChunks && len(response) > minChunkBytes:
 			t.server.storeResponse(key, response)
-			t.sendResponse(from, id, Control, outcomeStored, encodeFields(id, uint64(len(response))))
+			t.sendResponse(from, id, flow, Control, outcomeStored, encodeFields(id, uint64(len(response))))
 		default:
-			t.respond(from, id, handler.class, response, err)
+			t.respond(from, id, flow, handler.class, response, err)
 		}
 	}()
 }
 
-func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte, err error) {
+func (t *Transport) respond(peer string, id uint64, flow string, preferred Class, body []byte, err error) {
 	outcome := uint64(outcomeSuccess)
 	if err == nil {
 		err = checkMessageSize(encodeFields(id, outcome), body)
@@ -337,12 +354,12 @@ func (t *Transport) respond(peer string, id uint64, preferred Class, body []byte
 	if err != nil {
 		outcome, body = outcomeError, []byte(err.Error())
 	}
-	t.sendResponse(peer, id, preferred, outcome, body)
+	t.sendResponse(peer, id, flow, preferred, outcome, body)
 }
 
-func (t *Transport) sendResponse(peer string, id uint64, preferred Class, outcome uint64, body []byte) {
+func (t *Transport) sendResponse(peer string, id uint64, flow string, preferred Class, outcome uint64, body []byte) {
 	t.Send(peer, Message{
-		Kind: kindResponse, Class: classifyBody(preferred, body), IsCall: true, Header: encodeFields(id, outcome), Payload: body,
+		Kind: kindResponse, Class: classifyBody(preferred, body), IsCall: true, Flow: flow, Header: encodeFields(id, outcome), Payload: body,
 		OnDrop: func() { t.Send(peer, Message{Kind: kindResponse, Header: encodeFields(id, outcomeDropped)}) },
 	})
 }
@@ -357,6 +374,8 @@ func (t *Transport) handleResponse(from string, header, body []byte) {
 		pending.finish(callResult{body: body, isStored: outcome == outcomeStored})
 	case outcome == outcomeError || outcome == outcomeRefused:
 		pending.finish(callResult{err: &RemoteError{Message: string(body), IsRefusal: outcome == outcomeRefused}})
+	case outcome == outcomeBusy:
+		pending.finish(callResult{err: ErrBusy})
 	default:
 		pending.finish(callResult{err: ErrUnreachable})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
 )
 
@@ -101,6 +102,9 @@ func AppendEvent(ctx context.Context, env *service.Environment, channel string, 
 	if err := validateEvent(request.Event); err != nil {
 		return SavedEvent{}, fmt.Errorf("%w: %w", ErrInvalidEvent, err)
 	}
+	if event.Priority == media.EventPriorityControl {
+		ctx = transport.WithUrgency(ctx)
+	}
 	result, _, err := callOrigin[appendEventRequest, appendEventResult](ctx, env, channel, methodAppendEvent, request)
 	if result == nil && err == nil {
 		err = request.checkChannel(env.Directory)
@@ -112,7 +116,7 @@ func AppendEvent(ctx context.Context, env *service.Environment, channel string, 
 		return SavedEvent{}, ErrNotLive
 	case result.Status == eventStatusFull:
 		quota := getEventQuota(event)
-		return SavedEvent{}, fmt.Errorf("%w: a channel accepts %d events and %d bytes of id, type and data a second with this priority", ErrTooManyEvents, quota.eventsPerSecond, quota.bytesPerSecond)
+		return SavedEvent{}, fmt.Errorf("%w: a channel accepts %d events and %d bytes of id, type and data a second with this priority, and fewer normal ones while its links have no room for video", ErrTooManyEvents, quota.eventsPerSecond, quota.bytesPerSecond)
 	}
 	return result.Saved, nil
 }
@@ -284,6 +288,9 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 	}
 	arrival := newEventArrival(event, time.Now().Add(receivedAt.Sub(now)))
 	if !s.eventLimiter.hasRoom(arrival) {
+		return nil, ErrTooManyEvents
+	}
+	if event.Priority != media.EventPriorityControl && !s.service.eventBudget.takeBytes(time.Now(), measureEventSize(event), s.service.listFollowerLinks(request.Channel)) {
 		return nil, ErrTooManyEvents
 	}
 	if err := s.cutter.AddEvent(event, receivedAt); errors.Is(err, timeline.ErrTooManyEvents) {

@@ -44,8 +44,12 @@ type eventArrival struct {
 	costs [2]time.Duration
 }
 
+func measureEventSize(event media.Event) int {
+	return len(event.ID) + len(event.Type) + len(event.Data)
+}
+
 func newEventArrival(event media.Event, at time.Time) eventArrival {
-	quota, size := getEventQuota(event), len(event.ID)+len(event.Type)+len(event.Data)
+	quota, size := getEventQuota(event), measureEventSize(event)
 	return eventArrival{at, event.Priority, [...]time.Duration{
 		time.Second / time.Duration(quota.eventsPerSecond), time.Second * time.Duration(size) / time.Duration(quota.bytesPerSecond),
 	}}

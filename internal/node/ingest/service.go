@@ -59,6 +59,7 @@ type Service struct {
 	registry    *registry.Client
 	archive     *eventArchive
 	repair      *archiveRepair
+	eventBudget eventBudget
 	// histories maps a historyKey to the read of its events.
 	histories sync.Map
 	// encoders maps the net.Conn of each authenticated RTMP encoder to its channel.

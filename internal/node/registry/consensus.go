@@ -140,8 +140,13 @@ func (s *Service) sendRaftMessage(message *raftpb.Message) {
 	if err != nil {
 		panic(err) // Raft's own messages always encode.
 	}
+	outgoing := transport.Message{Kind: kind, Class: transport.Control, Payload: encoded}
+	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgProp {
+		// The API's clients decide how many entries there are, and Raft tolerates their reordering.
+		outgoing.Flow = "raft.entries"
+	}
 	if name := s.findRecipient(message); name != "" {
-		s.env.Transport.Send(name, transport.Message{Kind: kind, Class: transport.Control, Payload: encoded})
+		s.env.Transport.Send(name, outgoing)
 	}
 }
 

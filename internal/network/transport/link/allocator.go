@@ -32,6 +32,8 @@ type allocator struct {
 	// lowestBacklogBytes wait in the first band while the cutoff admits no higher rendition.
 	lowestBacklogBytes float64
 	backoff            raiseBackoff
+	// deferredUntil is demandTime after a flow last exceeded its share of Control.
+	deferredUntil time.Duration
 }
 
 func newAllocator() allocator {

@@ -169,6 +169,11 @@ func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes i
 	}
 }
 
-func (b *budget) spendOnCalls(now time.Duration, byteCount int) {
-	b.callPacer.Spend(now, byteCount, min(max(minCallRate, callShare*b.getUsedRate()), max(b.getRate(), b.essentialFloor)/4), tickInterval)
+func (b *budget) spendOnCalls(now time.Duration, byteCount int, demand *allocator) {
+	limit := max(b.getRate(), b.essentialFloor) / 4
+	if now < demand.deferredUntil && b.mayFill(now) {
+		// A drain takes the throughput for the share, so a link that used a quarter of its rate would lose the rest each time.
+		limit = max(limit, b.getRate()-demand.measureTotalRate())
+	}
+	b.callPacer.Spend(now, byteCount, min(max(minCallRate, callShare*b.getUsedRate()), limit), tickInterval)
 }

@@ -326,7 +326,7 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 			class := laneClasses[index]
 			classBytes[class] += len(buffer) - before
 			if index == laneCall {
-				c.budget.spendOnCalls(now, len(buffer)-before)
+				c.budget.spendOnCalls(now, len(buffer)-before, &l.demand)
 			}
 			l.counters[class] += uint64(len(buffer) - before)
 		}

@@ -45,6 +45,7 @@ type Config struct {
 type Link struct {
 	config   Config
 	outboxes [laneCount]outbox
+	flows    map[string]*flow
 	demand   allocator
 	detector detector
 	// connection is nil until Connect, and after Disconnect.
@@ -60,7 +61,7 @@ type Link struct {
 
 // New returns a link that queues messages until Connect.
 func New(now time.Duration, config Config) *Link {
-	l := &Link{config: config, demand: newAllocator(), ceiling: ratecontrol.MaxRate, session: config.FirstSession, tickedAt: now}
+	l := &Link{config: config, flows: map[string]*flow{}, demand: newAllocator(), ceiling: ratecontrol.MaxRate, session: config.FirstSession, tickedAt: now}
 	for index := range laneCount {
 		l.outboxes[index] = outbox{lane: index, onDrop: l.handleDrop}
 	}
@@ -157,12 +158,18 @@ func (l *Link) ReportDemand(now time.Duration, priority Priority, byteCount int)
 // but for a higher rendition of the first band only after 2.8 s or with a long backlog, so that it can stop at a keyframe.
 func (l *Link) Offer(now time.Duration, message Message) bool {
 	size := len(message.Header) + len(message.Payload)
-	if l.ReportDemand(now, message.Priority(), size); !l.demand.admits(message.Priority()) {
-		return false
-	}
 	lifetime, hasOwnDeadline := maxLifetime, false
+	var messageFlow *flow
 	if message.Class == Bulk {
 		lifetime = maxBulkLifetime
+	} else if message.Class == Control && message.Flow != "" {
+		if messageFlow = l.findFlow(message.Flow); !messageFlow.admitControl(now, size, l.getRate()) {
+			message.Class, message.IsCall = Bulk, true
+			l.noteDeferral(now)
+		}
+	}
+	if l.ReportDemand(now, message.Priority(), size); !l.demand.admits(message.Priority()) {
+		return false
 	}
 	if !message.Deadline.IsZero() {
 		if remaining := message.Deadline.Sub(l.config.ClusterTime(now)); remaining < lifetime {
@@ -171,8 +178,8 @@ func (l *Link) Offer(now time.Duration, message Message) bool {
 	}
 	if queued := newOutgoing(message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
 		l.outboxes[queued.lane].drop(queued, DropOverflow)
-	} else {
-		l.outboxes[queued.lane].push(queued)
+	} else if l.outboxes[queued.lane].push(queued); messageFlow != nil {
+		messageFlow.addMessage(now, queued)
 	}
 	return true
 }

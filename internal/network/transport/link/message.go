@@ -106,6 +106,9 @@ type Message struct {
 	ShedKey  uint16
 	// IsCall sends Bulk that someone waits for before other Bulk, and guarantees it a small share of the link.
 	IsCall bool
+	// Flow, unless empty, names a kind of Control message whose volume clients decide. Beyond a small share of the
+	// link, its messages travel as Bulk with IsCall, and so are not in order. The number of names must be bounded.
+	Flow string
 	// IsCanceled, if set, lets the message expire early. Its drop never changes Status.Session.
 	IsCanceled func() bool
 	// OnDrop, if set, is called when the link gives up on the message, which

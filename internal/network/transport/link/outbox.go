@@ -31,12 +31,12 @@ type outgoing struct {
 	Message
 	deadline time.Duration
 	// id is assigned with the first fragment.
-	id                      uint64
-	size, unacknowledged    int
-	prefix                  [1 + binary.MaxVarintLen32]byte
-	lane                    lane
-	prefixLength            uint8
-	hasOwnDeadline, isEnded bool
+	id                                 uint64
+	size, unacknowledged               int
+	prefix                             [1 + binary.MaxVarintLen32]byte
+	lane                               lane
+	prefixLength                       uint8
+	hasOwnDeadline, isStarted, isEnded bool
 }
 
 func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
@@ -190,7 +190,7 @@ func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, se
 		pending := source.front()
 		next, message := *pending, pending.message
 		if source == &o.queue && next.offset == 0 {
-			message.id, message.deadline = o.open.tail, message.deadline+repairTime
+			message.id, message.deadline, message.isStarted = o.open.tail, message.deadline+repairTime, true
 			o.open.push(message)
 		}
 		if next.length == message.size && message.size <= limit-len(buffer)-maxFragmentHeaderBytes {

@@ -86,6 +86,11 @@ func (c *Controller) HasDrainedRecently(now time.Duration) bool {
 	return c.isDraining || now-c.drainedAt < 2*steadyTime
 }
 
+// RaiseShare raises the share and the rate to at least rate.
+func (c *Controller) RaiseShare(rate float64) {
+	c.rate, c.share = max(c.rate, rate), max(c.share, rate)
+}
+
 // SetRequiredRate sets the rate that the traffic without a substitute needs.
 func (c *Controller) SetRequiredRate(rate float64) { c.requiredRate = rate }
 

@@ -1,0 +1,100 @@
+package link
+
+import "time"
+
+const (
+	// A flow may send flowShare of the link's rate as Control, and at least minFlowRate. It
+	// may send a second of that at once, and at least minFlowBurstBytes, which holds any one event.
+	flowShare, minFlowRate, minFlowBurstBytes = 0.05, 1e3, 4 << 10
+	// maxFlowWindowBytes of a flow may be unacknowledged as Control. A link's rate has no limit until it has seen a queue.
+	maxFlowWindowBytes = 32 << 10
+	// A flow is full if its deferred messages have waited for maxFlowWait, or exceed
+	// both what the link sends in that time and minFlowBacklogBytes.
+	maxFlowWait, minFlowBacklogBytes = 400 * time.Millisecond, 64 << 10
+)
+
+// flow is the state of the Control messages that have one value of Message.Flow.
+type flow struct {
+	// controlBytes were sent as Control and not yet covered by the flow's rate at updatedAt.
+	controlBytes float64
+	updatedAt    time.Duration
+	// unacknowledged are Control, and deferred wait in laneCall.
+	unacknowledged, deferred flowQueue
+}
+
+type flowQueue struct {
+	messages  deque[flowMessage]
+	byteCount int
+}
+
+type flowMessage struct {
+	*outgoing
+	offeredAt time.Duration
+}
+
+func (q *flowQueue) push(now time.Duration, message *outgoing) {
+	q.messages.push(flowMessage{message, now})
+	q.byteCount += message.size
+}
+
+func (q *flowQueue) popWhile(matches func(*outgoing) bool) {
+	for !q.messages.isEmpty() && matches(q.messages.front().outgoing) {
+		q.byteCount -= q.messages.pop().size
+	}
+}
+
+// findFlow returns the flow called name, with current queues.
+func (l *Link) findFlow(name string) *flow {
+	f := l.flows[name]
+	if f == nil {
+		f = &flow{}
+		l.flows[name] = f
+	}
+	f.unacknowledged.popWhile(func(message *outgoing) bool { return message.isEnded })
+	f.deferred.popWhile(func(message *outgoing) bool { return message.isEnded || message.isStarted })
+	return f
+}
+
+// getRate returns the rate of which flows get a share.
+func (l *Link) getRate() float64 {
+	if l.connection == nil {
+		return l.ceiling
+	}
+	return max(l.connection.budget.getRate(), l.connection.budget.essentialFloor)
+}
+
+// noteDeferral lets a flow that begins to exceed its share start at minCallRate. The queues of other
+// links lower the rate of an idle one to the little that it sends, which says nothing about the path.
+func (l *Link) noteDeferral(now time.Duration) {
+	if l.connection != nil && now >= l.demand.deferredUntil && !l.demand.isShedding() {
+		l.connection.budget.total.RaiseShare(minCallRate)
+	}
+	l.demand.deferredUntil = now + demandTime
+}
+
+// IsFlowFull reports whether a further message of the flow called name would wait too long. Its producer should then refuse work.
+func (l *Link) IsFlowFull(now time.Duration, name string) bool {
+	deferred := &l.findFlow(name).deferred
+	return !deferred.messages.isEmpty() &&
+		(now-deferred.messages.front().offeredAt > maxFlowWait || float64(deferred.byteCount) > max(l.getRate()*maxFlowWait.Seconds(), minFlowBacklogBytes))
+}
+
+// admitControl reports whether a message of byteCount bytes is within the flow's share of linkRate, and if so charges it.
+func (f *flow) admitControl(now time.Duration, byteCount int, linkRate float64) bool {
+	rate := max(flowShare*linkRate, minFlowRate)
+	burstBytes := max(rate, minFlowBurstBytes)
+	f.controlBytes, f.updatedAt = min(max(f.controlBytes-rate*(now-f.updatedAt).Seconds(), 0), burstBytes), now
+	if !f.deferred.messages.isEmpty() || f.unacknowledged.byteCount+byteCount > maxFlowWindowBytes || f.controlBytes+float64(byteCount) > burstBytes {
+		return false
+	}
+	f.controlBytes += float64(byteCount)
+	return true
+}
+
+func (f *flow) addMessage(now time.Duration, message *outgoing) {
+	if message.Class == Control {
+		f.unacknowledged.push(now, message)
+	} else {
+		f.deferred.push(now, message)
+	}
+}
