@@ -86,7 +86,12 @@ func (t *trackWriter) restart() {
 func (t *trackWriter) appendFrame(frame *source.Frame, position time.Duration) {
 	for _, run := range append(frame.Duplicates, frame.Run) {
 		if (t.last == nil || t.last.Run != run) && !run.IsBacklog && run.Part.IsSaved {
-			t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, run.Entry, max(position+run.Entry.CaptureTime.Sub(frame.CaptureTime), 0), run.Part.Payload))
+			offset := position + run.Entry.CaptureTime.Sub(frame.CaptureTime)
+			if run != frame.Run && t.last != nil && t.last.Session == run.Session {
+				// A duplicate repeats earlier frames, and the file may leave out time between those and frame.
+				offset = t.lastPosition + run.Entry.CaptureTime.Sub(t.last.CaptureTime)
+			}
+			t.timeline.keepError(t.timeline.file.ListPart(t.Config.Track, run.Entry, max(offset, 0), run.Part.Payload))
 		}
 	}
 	if next := t.frames.next; next == nil || next.Run != frame.Run {
