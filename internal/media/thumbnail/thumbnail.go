@@ -27,6 +27,19 @@ var ErrNoFFmpeg = errors.New("thumbnails need ffmpeg, which is not in the PATH o
 
 var limits = childlimit.Limits{Cores: 0.5, Burst: 2 * time.Second, ResidentBytes: 512 << 20}
 
+// IsSelfContained reports whether a keyframe is a whole picture. With intra refresh, only the pictures up to the next keyframe complete it.
+func IsSelfContained(accessUnit []byte) bool {
+	for unit := range bitstream.NALUnits(accessUnit) {
+		if !bitstream.HasSliceHeader(unit) {
+			continue
+		}
+		// The second field of an intra frame may refer to the first.
+		header, err := bitstream.ParseSliceHeader(unit)
+		return err != nil || header.Type == bitstream.SliceI
+	}
+	return true
+}
+
 // Encode returns the picture at pictureIndex, in display order, of accessUnits. Those start with a keyframe that has its parameter sets.
 func Encode(ctx context.Context, accessUnits [][]byte, pictureIndex int) ([]byte, error) {
 	var stream, picture, diagnostics bytes.Buffer
@@ -38,7 +51,9 @@ func Encode(ctx context.Context, accessUnits [][]byte, pictureIndex int) ([]byte
 	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
-	filters := fmt.Sprintf(`select=gte(n\,%d),scale=min(iw\,%[2]d):min(ih\,%[2]d):force_original_aspect_ratio=decrease`, pictureIndex, maxSide)
+	// Browsers take a JPEG's pixels to be square, and its colors to be those of BT.601.
+	factor := fmt.Sprintf(`min(1\,%d/max(iw*sar\,ih))`, maxSide)
+	filters := fmt.Sprintf(`select=gte(n\,%d),scale=max(round(iw*sar*%[2]s)\,1):max(round(ih*%[2]s)\,1):out_color_matrix=bt601,setsar=1`, pictureIndex, factor)
 	command := exec.CommandContext(ctx, "ffmpeg", strings.Fields("-nostdin -loglevel fatal -max_alloc 134217728 -probesize 32 -analyzeduration 0 -threads 1 -flags2 showall -f h264 -i pipe:0 "+
 		"-filter_threads 1 -vf "+filters+" -frames:v 1 -threads 1 -pix_fmt yuvj420p -q:v 5 -f mjpeg pipe:1")...)
 	command.Stdin, command.Stdout, command.Stderr = &stream, &picture, &diagnostics

@@ -90,6 +90,7 @@ func (c *channel) makeThumbnail(ctx context.Context) (file File, err error) {
 }
 
 // readLatestPictures returns the last keyframe on this node's disk, and if that is too old, the pictures since.
+// With intra refresh it returns those since the keyframe before.
 // captureTime is not after that of the picture at pictureIndex.
 func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pictureIndex int, captureTime time.Time) {
 	s := c.service
@@ -102,6 +103,8 @@ func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pi
 	}
 	// later has the entries after the current one, the last first.
 	var later []*media.IndexEntry
+	// refreshIndexes has, for each track, the entry after the current one whose keyframe is not a whole picture, or 0.
+	var refreshIndexes [media.TrackCount]uint64
 	maxCount := uint64(source.KeyframeSearchWindow / media.MinPartDuration)
 	for count := range min(maxCount, lastIndex-media.FirstIndex(media.GenerationOf(lastIndex))+1) {
 		record, err := media.DecodeIndexRecord(s.log.ReadLocal(media.PartKey{Channel: c.key.ID, Index: lastIndex - count}))
@@ -115,12 +118,19 @@ func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pi
 			frames := readFrames(&record.Entry, track)
 			if len(frames) == 0 || !frames[0].Keyframe {
 				continue
-			} else if captureTime = record.Entry.CaptureTime; s.getThumbnailLifetime(captureTime) >= minThumbnailLifetime {
+			}
+			captureTime = record.Entry.CaptureTime
+			if refreshIndexes[track] == 0 && !thumbnail.IsSelfContained(frames[0].Data) {
+				refreshIndexes[track] = record.Entry.Index
+				continue
+			} else if refreshIndexes[track] == 0 && s.getThumbnailLifetime(captureTime) >= minThumbnailLifetime {
 				return [][]byte{frames[0].Data}, 0, captureTime
 			}
 			for _, entry := range slices.Backward(later) {
 				next := readFrames(entry, track)
-				if len(next) == 0 {
+				if len(next) == 0 && entry.Index <= refreshIndexes[track] {
+					return nil, 0, captureTime
+				} else if len(next) == 0 {
 					break
 				}
 				pictureIndex, captureTime, frames = len(frames), entry.CaptureTime, append(frames, next...)
