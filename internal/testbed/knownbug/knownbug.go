@@ -46,7 +46,7 @@ func ExpectFailure(t *testing.T, bugID string, body func(t *testing.T)) {
 	case hasResult("FAIL"):
 		t.Logf("expected failure of %s:\n%s", bugID, output)
 	case hasResult("PASS"):
-		t.Logf("%s did not show in this run; remove ExpectFailure if it is fixed", bugID)
+		t.Logf("unexpected pass: %s of %s", t.Name(), bugID) // .ci/known-bugs lists these lines.
 	case hasResult("SKIP"):
 		t.Skipf("the test of %s was skipped:\n%s", bugID, output)
 	default:
