@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// maxQueuedActions is the length of the action queue at which submit waits for Service.mutex.
-const maxQueuedActions = 1 << 14
+const (
+	// maxQueuedActions is the length of the action queue at which submit waits for Service.mutex.
+	maxQueuedActions = 1 << 14
+	// actionsPerFlush is the number of actions after which their effects do not wait for the rest of a batch.
+	actionsPerFlush = 256
+)
 
 // actionQueue has the work that the next holder of Service.mutex does for other goroutines. With hundreds of
 // waiters, a mutex passes from one to the next at the pace of the scheduler, and is idle in between.
@@ -78,8 +82,10 @@ func (s *Service) runActions() {
 	s.queue.actions = s.queue.spare[:0]
 	s.queue.meter.startBatch()
 	s.queue.mutex.Unlock()
-	for _, action := range actions {
-		action()
+	for index, action := range actions {
+		if action(); (index+1)%actionsPerFlush == 0 {
+			s.flushEffects()
+		}
 	}
 	clear(actions)
 	s.queue.spare = actions
@@ -87,7 +93,12 @@ func (s *Service) runActions() {
 
 // unlock carries out the pending effects and releases s.mutex.
 func (s *Service) unlock() {
-	defer s.mutex.Unlock()
+	s.flushEffects()
+	s.queue.meter.finishBatch()
+	s.mutex.Unlock()
+}
+
+func (s *Service) flushEffects() {
 	for position := 0; position < len(s.changedStreams); position++ {
 		s.updateOrigin(s.changedStreams[position])
 	}
@@ -99,7 +110,6 @@ func (s *Service) unlock() {
 		clear(s.events)
 		s.events = s.events[:0]
 	}
-	s.queue.meter.finishBatch()
 }
 
 // serveActions runs the actions that were submitted while s.mutex was held.

@@ -16,7 +16,7 @@ func readMeterClock() int64 { return int64(time.Since(meterEpoch)) }
 type queueMeter struct {
 	// queuedAt and batchQueuedAt are the arrival of the oldest item in the queue and in the running batch.
 	queuedAt, batchQueuedAt atomic.Int64
-	// batchStartedAt is the start of the running batch, and busyTime the duration of all earlier ones.
+	// batchStartedAt is the time from which busyTime lacks the running batch.
 	batchStartedAt, busyTime atomic.Int64
 }
 
@@ -46,8 +46,13 @@ func (m *queueMeter) measureDelay() time.Duration {
 	return time.Duration(readMeterClock() - queuedAt)
 }
 
-// takeBusyTime returns the duration of the batches that have finished since its last call.
-func (m *queueMeter) takeBusyTime() time.Duration { return time.Duration(m.busyTime.Swap(0)) }
+// takeBusyTime returns the time in which batches have run since its last call.
+func (m *queueMeter) takeBusyTime() time.Duration {
+	if startedAt, now := m.batchStartedAt.Load(), readMeterClock(); startedAt != 0 && m.batchStartedAt.CompareAndSwap(startedAt, now) {
+		m.busyTime.Add(now - startedAt)
+	}
+	return time.Duration(m.busyTime.Swap(0))
+}
 
 // measureQueueDelay returns the age of the oldest live work that waits for s.mutex or for the observers.
 func (s *Service) measureQueueDelay() time.Duration {

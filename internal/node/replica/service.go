@@ -210,7 +210,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.store.Run(ctx, s.handleFlush) })
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
-		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
+		func(ctx context.Context) { periodic.Run(ctx, tickInterval, func() { s.call(s.tick) }) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.expire(ctx) }) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.fetchPeerHolds(ctx) }) },
 		func(ctx context.Context) {
@@ -236,11 +236,10 @@ func (s *Service) Run(ctx context.Context) error {
 	return err
 }
 
+// tick requires s.mutex.
 func (s *Service) tick() {
 	health, cpuTime, busyTime := s.getDiskHealth(), s.readCPUTime(), s.readBusyTime()
 	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
-	s.lock()
-	defer s.unlock()
 	s.updatePeers()
 	// After a pause of the process, the queues look old for one tick.
 	s.refusesChunks, s.wasDiskSlow = health.TooSlowForChunks && s.wasDiskSlow, health.TooSlowForChunks

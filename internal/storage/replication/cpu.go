@@ -24,9 +24,9 @@ const (
 type cpuMeter struct {
 	// coreShare is the share of NodeState.Cores in use, and busyShare the growth of NodeState.BusyTime.
 	coreShare, busyShare float64
-	// utilization is the larger of those, and reservedUtilization the cost of origins that it lacks so far.
-	utilization, reservedUtilization float64
-	// capacity is the highest utilization that the node is likely to get. It is
+	// utilization is the larger of those, and reservedLoad the cost of origins that getLoad lacks so far.
+	utilization, reservedLoad float64
+	// capacity is the highest coreShare that the node is likely to get. It is
 	// below 1 after it was saturated at a lower one, as on a machine that it shares.
 	capacity float64
 	// liveRate and backgroundRate are parts a second. The counts are those since the last update.
@@ -59,22 +59,27 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	c.utilization = max(c.coreShare, c.busyShare)
 	addSample(&c.liveRate, c.liveCount)
 	addSample(&c.backgroundRate, c.backgroundCount)
-	c.reservedUtilization *= math.Exp(-elapsed.Seconds() / moveSettlingTime.Seconds())
-	c.capacity = min(max(c.capacity*math.Exp2(elapsed.Seconds()/capacityDoublingTime.Seconds()), c.utilization), 1)
+	c.reservedLoad *= math.Exp(-elapsed.Seconds() / moveSettlingTime.Seconds())
+	c.capacity = min(max(c.capacity*math.Exp2(elapsed.Seconds()/capacityDoublingTime.Seconds()), c.coreShare), 1)
 	c.cpuTime, c.busyTime, c.liveCount, c.backgroundCount = node.CPUTime, node.BusyTime, 0, 0
 }
 
-// getLiveUtilization returns a lower bound of the utilization by live media, whose parts cost more than others.
-func (c *cpuMeter) getLiveUtilization() float64 {
-	return c.utilization * (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
+// getLoad is the utilization of the cores that the node is likely to get. Work that can wait starts only if that leaves room.
+func (c *cpuMeter) getLoad() float64 { return max(c.coreShare/max(c.capacity, 1e-6), c.busyShare) }
+
+// getLiveShare returns a lower bound of the share of live media in the node's work, since its parts cost more than others.
+func (c *cpuMeter) getLiveShare() float64 {
+	return (c.liveRate + 1) / (c.liveRate + c.backgroundRate + 1)
 }
 
-// getIdleTarget returns the share of the cores that background work leaves for bursts,
+// getIdleTarget returns the share of the capacity that background work leaves for bursts,
 // as a garbage collection needs: a quarter, or two thirds of what live media leaves if that is less.
-func (c *cpuMeter) getIdleTarget() float64 { return min((1-c.getLiveUtilization())*2/3, maxIdleTarget) }
+func (c *cpuMeter) getIdleTarget() float64 {
+	return min((1-c.getLoad()*c.getLiveShare())*2/3, maxIdleTarget)
+}
 
 // getSpareRate returns the further parts a second that background work may take, which is negative if it takes too much.
 func (c *cpuMeter) getSpareRate() float64 {
 	target := 1 - c.getIdleTarget()
-	return (c.liveRate + c.backgroundRate + 1) * (target/max(c.utilization, 1e-6) - 1)
+	return (c.liveRate + c.backgroundRate + 1) * (target/max(c.getLoad(), 1e-6) - 1)
 }

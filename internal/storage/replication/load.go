@@ -118,7 +118,7 @@ func (m *Machine) updateLoad() {
 		}
 		m.saturatedUntil = m.now + saturationMemory
 		m.shed(m.node.Lag, elapsed)
-		m.cpu.capacity = m.cpu.utilization
+		m.cpu.capacity = m.cpu.coreShare
 	} else {
 		m.restore(m.cpu.utilization, elapsed)
 	}
@@ -163,7 +163,7 @@ func (m *Machine) updateTransferRate(elapsed time.Duration) {
 	spareRate := m.cpu.getSpareRate()
 	m.spareRate = min(m.spareRate+spareRate*elapsed.Seconds()/cpuSmoothing.Seconds(), m.cpu.backgroundRate+spareRate/2, m.getMaxTransferRate())
 	// A late event loop on a node that is nearly full shows a burst for which background work has left too little.
-	if isBursting := m.isBusy() && m.cpu.utilization > 1-maxIdleTarget; m.spareRate < 0 || isBursting || m.isShedding() || m.now < m.yieldsUntil {
+	if isBursting := m.isBusy() && m.cpu.getLoad() > 1-maxIdleTarget; m.spareRate < 0 || isBursting || m.isShedding() || m.now < m.yieldsUntil {
 		m.spareRate = 0
 	}
 	partCount := m.GetTransferRate() * elapsed.Seconds()

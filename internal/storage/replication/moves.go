@@ -140,14 +140,14 @@ func (s *stream) reserveRoom() bool {
 			shareCount++
 		}
 	}
-	utilization := m.cpu.utilization
-	cost := (originWeight - 1) * utilization / float64(shareCount)
-	if utilization+m.cpu.reservedUtilization+cost > maxUtilization*m.cpu.capacity {
+	load := m.cpu.getLoad()
+	cost := (originWeight - 1) * load / float64(shareCount)
+	if load+m.cpu.reservedLoad+cost > maxUtilization {
 		// The origin asks again, when the measurement is that of live media alone.
 		m.yieldsUntil = m.now + saturationMemory
 		return false
 	}
-	m.cpu.reservedUtilization += cost
+	m.cpu.reservedLoad += cost
 	return true
 }
 

@@ -108,7 +108,7 @@ func (m *Machine) updateRepairRate(elapsed time.Duration) {
 	}
 	idleShare := repairHeadroomFactor * m.cpu.getIdleTarget()
 	// The node may get less than its cores, as the last saturation has shown.
-	cpuHeadroom := min(m.lagMeter.measureHeadroom(m.node.Lag, lagBudget, elapsed, m.cpuLimit.isIdle), (1-idleShare-m.cpu.utilization/max(m.cpu.capacity, 1e-6))/0.25)
+	cpuHeadroom := min(m.lagMeter.measureHeadroom(m.node.Lag, lagBudget, elapsed, m.cpuLimit.isIdle), (1-idleShare-m.cpu.getLoad())/0.25)
 	if m.isBusy() || m.isSaturated() || m.isShedding() || m.now < m.yieldsUntil {
 		cpuHeadroom = minHeadroom
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A Cutoff falls by up to maxShedRate ranks a second, and by a quarter of that among the lowest renditions, which have no substitute.
-	maxShedRate = 2.0
+	maxShedRate = 4.0
 	// It rises by maxRestoreRate ranks a second, and more slowly as the utilization passes from maxUtilization to 1.
 	maxRestoreRate = 1.0
 )

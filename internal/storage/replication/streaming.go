@@ -22,9 +22,9 @@ func (m *Machine) updateStreamingShare(elapsed time.Duration) {
 	switch {
 	case m.isShedding():
 		m.unstreamedShare = 1
-	case m.cpu.getLiveUtilization() > maxStreamingUtilization, m.isSaturated(), m.node.DiskFull, m.node.RefusesChunks:
+	case m.cpu.utilization*m.cpu.getLiveShare() > maxStreamingUtilization, m.isSaturated(), m.node.DiskFull, m.node.RefusesChunks:
 		m.unstreamedShare = min(m.unstreamedShare+elapsed.Seconds()/streamingShedTime.Seconds(), 1)
-	case m.cpu.utilization < resumeStreamingUtilization*m.cpu.capacity:
+	case m.cpu.getLoad() < resumeStreamingUtilization:
 		m.unstreamedShare = max(m.unstreamedShare-elapsed.Seconds()/streamingRecoveryTime.Seconds(), 0)
 	}
 }
