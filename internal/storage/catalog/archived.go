@@ -116,7 +116,7 @@ func (c *Catalog) ExtendShow(show *Show, files []StoredEntries) (fileCount int) 
 			}
 		}
 	}
-	if limit != math.MaxUint64 {
+	if show.HasEnded {
 		extended.MarkEnded()
 	}
 	*show, c.NextIndex = *extended, max(c.NextIndex, extended.Next)

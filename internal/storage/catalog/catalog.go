@@ -139,12 +139,19 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	// Late frames of an earlier show start none.
 	if first := slices.IndexFunc(runs, func(run recording.Run) bool { return !c.isLate(&run) }); first >= 0 && rules.isOfLatestShow {
 		continues = true
+	} else if first >= 0 && !continues && isOpen && show.Timeline.awaitsKeyframe(entry, runs[first:]) {
+		show.MarkEnded()
 	} else if first >= 0 && !continues {
 		if show != nil {
 			show.MarkEnded()
 		}
-		show, continues = newShow(entry, &runs[first]), true
+		start, keyframe := &runs[first], findKeyframeRun(entry, runs[first:])
+		if isOpen && keyframe != nil && show.Timeline.isResumedBy(keyframe) {
+			start = keyframe
+		}
+		show, continues = newShow(entry, start), true
 		c.Shows = append(c.Shows, show)
+		c.divideSession(start, start == keyframe)
 	} else if !isOpen {
 		return err
 	}
@@ -218,21 +225,56 @@ func (c *Catalog) isLate(run *recording.Run) bool {
 	return len(shows) > 0 && run.GetStartTime().Sub(shows[0].End) <= media.BacklogReach
 }
 
-// addRun gives each frame of run to one show. A session that spans two shows is divided at one decode time.
+// divideSession gives the latest show the session of run, which has none of its frames yet. If an earlier show has the session too, it is divided at one decode time.
+func (c *Catalog) divideSession(run *recording.Run, isKeyframe bool) {
+	latest := c.GetLatest()
+	if shows := c.listShowsOf(run.Session); len(shows) > 0 {
+		previous := shows[0].Timeline
+		boundary, _ := previous.Periods.findEnd(run.Session)
+		// If the host was cut off, what it captured meanwhile continues that show. The other tracks can start before run.
+		if isKeyframe && previous.isResumedBy(run) {
+			boundary = max(boundary, run.FirstDecodeTime)
+		} else if previous.wasCutOff() {
+			boundary = max(boundary, run.FirstDecodeTime-settleDuration)
+		}
+		previous.Limits.set(run.Session, previous.Limits.Get(run.Session).First, boundary)
+		latest.Timeline.Limits.set(run.Session, boundary, math.MaxInt64)
+	}
+	latest.Timeline.requirePeriod(run)
+}
+
+// findKeyframeRun returns the on-time one of runs that starts with the keyframe of v0 in entry, or nil.
+func findKeyframeRun(entry *media.IndexEntry, runs []recording.Run) *recording.Run {
+	top, _ := entry.FindTrack(media.TrackVideo0)
+	if position := slices.IndexFunc(runs, func(run recording.Run) bool { return run.Track == media.TrackVideo0 && !run.IsBacklog }); position >= 0 && top.Keyframe {
+		return &runs[position]
+	}
+	return nil
+}
+
+func (t *Timeline) wasCutOff() bool { return t.IsHeld || !t.HasEndEntry }
+
+// isResumedBy reports whether run is of the show's last host, which was cut off, and can still send what it has captured meanwhile.
+func (t *Timeline) isResumedBy(run *recording.Run) bool {
+	return t.RuleVersion >= 1 && t.wasCutOff() && t.Periods[len(t.Periods)-1].Session == run.Session && run.GetStartTime().Sub(t.EndTime) <= media.BacklogReach
+}
+
+// awaitsKeyframe reports whether runs, which would start the next show, go to this one, because their pictures depend on a keyframe of its time.
+func (t *Timeline) awaitsKeyframe(entry *media.IndexEntry, runs []recording.Run) bool {
+	if _, hasVideo := t.Formats[media.TrackVideo0]; !hasVideo || !t.isResumedBy(&runs[0]) || findKeyframeRun(entry, runs) != nil {
+		return false
+	}
+	if t.ReturnTime.IsZero() {
+		t.ReturnTime = entry.CaptureTime.UTC()
+	}
+	return entry.CaptureTime.Sub(t.ReturnTime) < MaxSegmentDuration
+}
+
+// addRun gives each frame of run to one show.
 func (c *Catalog) addRun(run *recording.Run) {
 	latest, shows := c.GetLatest(), c.listShowsOf(run.Session)
 	if !slices.Contains(shows, latest) && !c.isLate(run) {
-		if len(shows) > 0 {
-			previous := shows[0].Timeline
-			boundary, _ := previous.Periods.findEnd(run.Session)
-			if previous.IsHeld || !previous.HasEndEntry {
-				// The host was cut off, and what it captured meanwhile continues that show.
-				boundary = max(boundary, run.FirstDecodeTime-settleDuration)
-			}
-			previous.Limits.set(run.Session, previous.Limits.Get(run.Session).First, boundary)
-			latest.Timeline.Limits.set(run.Session, boundary, math.MaxInt64)
-		}
-		latest.Timeline.requirePeriod(run)
+		c.divideSession(run, false)
 		shows = append(shows, latest)
 	}
 	for _, show := range shows {

@@ -27,6 +27,8 @@ const (
 	// firstPosition and firstNumber leave room for late frames from before a show's first entry.
 	firstPosition = closeDelay
 	firstNumber   = 100
+	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, and a show after an outage starts at a keyframe.
+	currentRuleVersion = 1
 	// defaultFrameDuration is that of a frame without a neighbour.
 	defaultFrameDuration = time.Second / 30
 )
@@ -34,8 +36,10 @@ const (
 // Timeline gives each frame of a show a position, and divides the positions into segments. Positions
 // follow capture time, so a late frame changes the content of a segment, but no boundary.
 type Timeline struct {
-	Periods Periods `json:"periods"`
-	Limits  Limits  `json:"limits,omitempty"`
+	// RuleVersion is currentRuleVersion at the show's start. A show keeps its rules, so that its entries give the segments that are stored.
+	RuleVersion int     `json:"rule_version,omitempty"`
+	Periods     Periods `json:"periods"`
+	Limits      Limits  `json:"limits,omitempty"`
 	// Segments is never empty. The first has FirstNumber, and the last one is open.
 	Segments    []Segment `json:"segments"`
 	FirstNumber int       `json:"first_number"`
@@ -61,6 +65,8 @@ type Timeline struct {
 	LastEntryTime time.Time `json:"last_entry_time"`
 	HasEndEntry   bool      `json:"has_end_entry,omitempty"`
 	IsHeld        bool      `json:"is_held,omitempty"`
+	// ReturnTime is the capture time of the first entry in which a host that was cut off has returned after the show's end.
+	ReturnTime time.Time `json:"return_time,omitzero"`
 	// LastWriteTime is when the last entry with frames of the show was written.
 	LastWriteTime time.Time `json:"last_write_time"`
 }
@@ -130,6 +136,8 @@ type Segment struct {
 	// Tracks has those that the host declared or sent.
 	Tracks       media.TrackSet `json:"tracks"`
 	AudioVersion uint32         `json:"audio_version,omitempty"`
+	// VideoVersion is that of v0, or 0 if it is not known.
+	VideoVersion uint32 `json:"video_version,omitempty"`
 	// EventCount omits ReplacedEvents, which a later generation has saved again.
 	EventCount     int        `json:"event_count,omitempty"`
 	ReplacedEvents []EventKey `json:"replaced_events,omitempty"`
@@ -149,6 +157,11 @@ func (s *Segment) AwaitsParts(now time.Time) bool {
 	return s.MissingCount > 0 && now.Sub(s.Time) < media.BacklogReach
 }
 
+// ChangesFormat reports whether a player must treat the start of the segment as a discontinuity.
+func (s *Segment) ChangesFormat(previous *Segment) bool {
+	return s.AudioVersion != previous.AudioVersion || s.VideoVersion != previous.VideoVersion && previous.VideoVersion != 0 && s.VideoVersion != 0
+}
+
 // ListRenditions returns the video tracks that have a file. A segment without video has a slate as v0.
 func (s *Segment) ListRenditions() []media.Track {
 	return slices.Collect(s.Tracks.Without(media.TrackAudio).With(media.TrackVideo0).All())
@@ -164,7 +177,7 @@ func (s *Segment) addSource(index uint64) {
 
 func newTimeline(index uint64, start time.Time) *Timeline {
 	return &Timeline{
-		Segments: []Segment{{Start: firstPosition, Time: start.UTC(), FirstIndex: index, Revision: 1}}, FirstNumber: firstNumber,
+		RuleVersion: currentRuleVersion, Segments: []Segment{{Start: firstPosition, Time: start.UTC(), FirstIndex: index, Revision: 1}}, FirstNumber: firstNumber,
 		End: firstPosition + time.Microsecond, EndTime: start.UTC(), Formats: map[media.Track]Format{}, AudioConfigs: map[uint32][]byte{},
 	}
 }
@@ -250,16 +263,22 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 		t.Periods[last].LastDiscontinuity = run.Discontinuity
 		return last
 	}
-	position := t.End + min(max(run.GetStartTime().Sub(t.EndTime), 0), media.BacklogReach)
-	period := Period{Session: run.Session, LastDiscontinuity: run.Discontinuity, Shift: position - run.FirstDecodeTime, Start: t.End, CaptureOffset: run.CaptureOffset}
+	// Events of a hold can have moved t.End beyond the frames, and the run can be from that time.
+	framesEnd, earliest := t.End, t.End
+	if last >= 0 {
+		framesEnd = min(t.End, t.Periods.GetPosition(last, t.Periods[last].EndDecodeTime)+defaultFrameDuration)
+	}
+	if t.RuleVersion >= 1 {
+		earliest = framesEnd
+	}
+	position := max(t.End+min(run.GetStartTime().Sub(t.EndTime), media.BacklogReach), earliest)
+	period := Period{Session: run.Session, LastDiscontinuity: run.Discontinuity, Shift: position - run.FirstDecodeTime, Start: min(t.End, position), CaptureOffset: run.CaptureOffset}
 	period.EndDecodeTime = run.FirstDecodeTime
 	if last < 0 {
 		period.Start = 0
 	} else if !hasSession {
 		// The time before the session's start is left for the late frames of the previous one.
 		period.MaxStart = position - max(run.FirstDecodeTime+run.CaptureOffset, 0)
-		// Events of a hold can have moved t.End beyond the previous session's frames.
-		framesEnd := min(t.End, t.Periods.GetPosition(last, t.Periods[last].EndDecodeTime)+defaultFrameDuration)
 		period.Start = max(framesEnd, period.MaxStart-settleDuration)
 	}
 	t.Periods = append(t.Periods, period)
@@ -273,7 +292,8 @@ func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 		next := &t.Periods[index+1]
 		next.Start = max(next.Start, min(run.LastDecodeTime+t.Periods[index].Shift+defaultFrameDuration, next.MaxStart))
 	}
-	limit := t.End + closeDelay
+	// A wrong timestamp adds at most closeDelay to the time that has passed.
+	limit := t.End + closeDelay + min(max(entry.CaptureTime.Sub(t.EndTime), 0), maxShowDuration)
 	first, last := min(t.Periods.GetPosition(index, run.FirstDecodeTime), limit), min(t.Periods.GetPosition(index, run.LastDecodeTime), limit)
 	t.Periods[index].MaxStart = min(t.Periods[index].MaxStart, first)
 	t.Periods[index].EndDecodeTime = max(t.Periods[index].EndDecodeTime, run.LastDecodeTime+1)
@@ -314,8 +334,13 @@ func (t *Timeline) cutBefore(run *recording.Run, position time.Duration) {
 	open := t.getOpenSegment()
 	isRandomAccess := run.Track.IsVideo() && trackEntry.Keyframe || !hasVideo
 	changesAudio := run.Track == media.TrackAudio && run.InitVersion != open.AudioVersion
-	if isRandomAccess && position-open.Start >= MinSegmentDuration-keyframeTolerance || changesAudio && position-open.Start >= settleDuration {
+	changesVideo := t.RuleVersion >= 1 && run.Track == media.TrackVideo0 && trackEntry.Keyframe && run.InitVersion != open.VideoVersion
+	if duration := position - open.Start; isRandomAccess && duration >= MinSegmentDuration-keyframeTolerance || changesAudio && duration >= settleDuration ||
+		changesVideo && open.VideoVersion != 0 && duration >= keyframeTolerance {
 		t.cut(position, entry.Index)
+	}
+	if changesVideo {
+		t.getOpenSegment().VideoVersion = run.InitVersion
 	}
 	if changesAudio {
 		t.getOpenSegment().AudioVersion = run.InitVersion
@@ -342,7 +367,7 @@ const noEntries = 1<<63 - 1
 
 func (t *Timeline) cut(position time.Duration, index uint64) {
 	open := t.getOpenSegment()
-	next := Segment{Start: position, Time: t.getCaptureTime(position), FirstIndex: max(index, open.FirstIndex), AudioVersion: open.AudioVersion, Revision: 1}
+	next := Segment{Start: position, Time: t.getCaptureTime(position), FirstIndex: max(index, open.FirstIndex), AudioVersion: open.AudioVersion, VideoVersion: open.VideoVersion, Revision: 1}
 	open.Revision++
 	if t.Tail = slices.DeleteFunc(t.Tail, func(entry EntryEnd) bool { return entry.End <= position }); len(t.Tail) > 0 {
 		next.Tracks = open.Tracks
@@ -355,8 +380,13 @@ func (t *Timeline) cut(position time.Duration, index uint64) {
 
 // extendBackTo moves the start of the timeline back to position, unless earlier segments have expired.
 func (t *Timeline) extendBackTo(position time.Duration) {
+	for index := 1; index < len(t.Segments) && position < t.Segments[0].Start && !t.HasExpired; index++ {
+		// The offsets of its events and gaps count from the start.
+		t.Segments[index].Revision++
+	}
 	for first := &t.Segments[0]; position < first.Start && !t.HasExpired; first = &t.Segments[0] {
 		if t.getSegmentEnd(0)-position > MaxSegmentDuration && t.getSegmentEnd(0)-first.Start >= MinSegmentDuration-keyframeTolerance {
+			first.Revision++
 			t.Segments = slices.Insert(t.Segments, 0, Segment{Start: first.Start, Time: first.Time, FirstIndex: first.FirstIndex, AudioVersion: first.AudioVersion})
 			first, t.FirstNumber = &t.Segments[0], t.FirstNumber-1
 		}
@@ -395,7 +425,7 @@ func (t *Timeline) getSegmentEnd(index int) time.Duration {
 
 func (t *Timeline) dropSegmentsBefore(cutoff time.Time) {
 	for len(t.Segments) > 1 && t.Segments[0].Time.Before(cutoff) {
-		if t.Segments[1].AudioVersion != t.Segments[0].AudioVersion {
+		if t.Segments[1].ChangesFormat(&t.Segments[0]) {
 			t.DiscontinuityCount++
 		}
 		t.Segments, t.FirstNumber, t.HasExpired = t.Segments[1:], t.FirstNumber+1, true
@@ -438,6 +468,8 @@ type SegmentPlan struct {
 	End    time.Duration
 	// Origin is the position at which the replay starts.
 	Origin time.Duration
+	// PausedTracks has the tracks from before a pause that the segment lacks, because none of its own entries has frames.
+	PausedTracks media.TrackSet
 	// Entries has those of Segment.FirstIndex.
 	Entries      []Span
 	Periods      Periods
@@ -452,8 +484,22 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber), Origin: timeline.Segments[0].Start,
 		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
 	}
+	for earlier := number; earlier >= timeline.FirstNumber; earlier-- {
+		if segment := timeline.FindSegment(earlier); timeline.hasOwnFrames(earlier) {
+			plan.PausedTracks = segment.Tracks &^ plan.Tracks
+			break
+		}
+	}
 	plan.Sources, plan.ReplacedEvents = slices.Clone(plan.Sources), slices.Clone(plan.ReplacedEvents)
 	return plan
+}
+
+// hasOwnFrames reports whether an entry of the segment with number names frames of it, and so has declared the host's tracks.
+func (t *Timeline) hasOwnFrames(number int) bool {
+	segment, next := t.FindSegment(number), t.FindSegment(number+1)
+	return slices.ContainsFunc(segment.Sources, func(sources Span) bool {
+		return sources.Next > segment.FirstIndex && (next == nil || max(sources.First, segment.FirstIndex) < next.FirstIndex)
+	})
 }
 
 // listEntries returns the entries that the segment with number archives.

@@ -155,7 +155,7 @@ func (l Listing) BuildPlaylist(rendition media.Track) []byte {
 		for track != media.TrackVideo0 && !segment.Tracks.Contains(track) {
 			track--
 		}
-		if index > 0 && segment.AudioVersion != timeline.Segments[index-1].AudioVersion {
+		if index > 0 && segment.ChangesFormat(&timeline.Segments[index-1]) {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		playlist = segment.Time.AppendFormat(append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z")

@@ -158,7 +158,9 @@ func TestVersion1FilesOpen(t *testing.T) {
 	var stored catalog.Catalog
 	require.NoError(t, json.Unmarshal(files["catalog.v1.json"], &stored))
 	require.NoError(t, stored.Validate())
-	require.Equal(t, log.shows.GetLatest().PlanSegment(102), stored.GetLatest().PlanSegment(102))
+	expectedPlan := log.shows.GetLatest().PlanSegment(102)
+	expectedPlan.VideoVersion = 0 // The stored show has rule version 0.
+	require.Equal(t, expectedPlan, stored.GetLatest().PlanSegment(102))
 	file, err := DecodeSourceFile(files["102.bin"])
 	require.NoError(t, err)
 	require.Len(t, file.Indexes, 10)

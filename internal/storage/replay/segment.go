@@ -115,14 +115,14 @@ func toTicks(position time.Duration) int64 {
 
 // ListEvents returns the events of the segment's own entries, with their offsets in the replay.
 func (i *Input) ListEvents() []recording.Event {
-	events := []recording.Event{}
+	events, anchors := []recording.Event{}, i.listAnchors()
 	for _, record := range i.ownRecords {
 		for _, event := range record.Entry.Events {
 			if slices.Contains(i.plan.ReplacedEvents, catalog.EventKey{Index: record.Entry.Index, ID: event.ID}) {
 				continue
 			}
 			eventTime := recording.GetEventTime(&record.Entry, event)
-			events = append(events, mp4file.NewEvent(event, eventTime, max(i.plan.Start-i.plan.Origin+eventTime.Sub(i.plan.Time), 0)))
+			events = append(events, mp4file.NewEvent(event, eventTime, max(findPosition(anchors, eventTime, record.FindSession())-i.plan.Origin, 0)))
 		}
 	}
 	return events
@@ -189,10 +189,19 @@ func (l *trackLayout) findCause(start, end time.Duration, hasLoss bool) string {
 }
 
 func (l *trackLayout) addGap(start, end time.Duration, cause string) {
-	if start < end && (l.plan.Tracks.Contains(l.track) || cause != CauseNoMedia) {
-		l.gaps = append(l.gaps, recording.Gap{
-			Track: l.track, From: l.plan.Time.Add(start - l.plan.Start), To: l.plan.Time.Add(end - l.plan.Start), Offset: (start - l.plan.Origin).Seconds(), Cause: cause,
-		})
+	anchors := l.listAnchors()
+	gap := recording.Gap{Track: l.track, From: findCaptureTime(anchors, start), To: findCaptureTime(anchors, end), Offset: (start - l.plan.Origin).Seconds(), Cause: cause}
+	if start >= end || !gap.From.Before(gap.To) {
+		return
+	} else if l.plan.Tracks.Contains(l.track) || cause != CauseNoMedia {
+		l.gaps = append(l.gaps, gap)
+		return
+	}
+	// The slate of v0 stands in for every rendition of a pause.
+	for track := range l.plan.PausedTracks.All() {
+		if gap.Track = track; track.IsVideo() == l.track.IsVideo() {
+			l.gaps = append(l.gaps, gap)
+		}
 	}
 }
 

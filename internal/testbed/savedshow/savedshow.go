@@ -61,7 +61,7 @@ func (g *Generator) Next() (record *media.IndexRecord, parts []media.Part) {
 			parts = append(parts, media.Part{PartKey: media.PartKey{Channel: g.options.Channel, Track: track, Index: record.Entry.Index}, Payload: payloads[track]})
 		}
 	}
-	if keyframes.Contains(media.TrackVideo0) {
+	if keyframes.Contains(media.TrackVideo0) || record.Entry.Index == 0 {
 		record.Entry.Configs = g.source.Configs()
 	}
 	record.Audio, record.OriginState = payloads[media.TrackAudio], state.Encode()
