@@ -268,7 +268,7 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 	requestedAt := time.Now()
 	return c.updates.run(ctx, func() error {
 		s, record, startedAt := c.service, c.getRecord(), time.Now()
-		var needsExchange, isOverdue bool
+		var needsExchange, isOverdue, isSilent bool
 		c.update(func() {
 			// The calls that have waited for one scan share it.
 			confirms = confirms && (c.confirmedAt.Before(requestedAt) || c.catalog.IsPartial)
@@ -289,12 +289,14 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		}
 		c.update(func() {
 			show := c.catalog.GetLatest()
+			// A full disk takes no entry, and does not know that others have saved it.
+			isSilent = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > stepInterval
 			window := s.env.Config.ReconnectWindow + endGracePeriod
 			// No host could return during the outage that has closed the generation, so the window starts again after it.
 			isOverdue = show != nil && !show.HasEnded && s.now().Sub(show.Timeline.LastEntryTime) > window && s.now().Sub(s.startedAt) > window && (!status.IsClosed || status.SealAge > window)
 		})
 		isBehind := status.Last != nil && status.Last.Index >= nextIndex || media.GenerationOf(nextIndex) < record.Generation
-		if !record.Deleted && (confirms || isOverdue || isBehind || !status.IsCaughtUp) {
+		if !record.Deleted && (confirms || isSilent || isBehind || !status.IsCaughtUp) {
 			// Entries expire once another replica's catalog has them, and a catalog that had skipped them would replace that one.
 			onGap := func() error {
 				if err := c.exchangeCopies(ctx, true); err != nil {

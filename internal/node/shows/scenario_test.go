@@ -14,6 +14,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/replay"
+	"github.com/sobel-market/livedge/internal/testbed/savedshow"
 )
 
 // Single sequences in the simulation.
@@ -279,4 +280,22 @@ func TestShowThatWaitsForItsHostAfterAnOutageIsNotReportedComplete(t *testing.T)
 		s.runFor(30 * time.Second)
 		s.requireArchive(c)
 	})
+}
+
+// The other replicas have little room for a hold.
+func TestArchiveKeepsUpWhileTheDiskOfTheCatalogerIsFull(t *testing.T) {
+	for name, earlierDuration := range map[string]time.Duration{"before the show": 0, "during the show": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
+				c.startNodes()
+				c.startHost()
+				s.runFor(earlierDuration)
+				c.nodes[0].setDiskFull(true)
+				for s.runFor(15 * time.Second); len(c.entries) < 500; s.runFor(time.Second) {
+					lag := time.Duration(len(c.entries)-len(s.listArchivedEntries(c.entries))) * savedshow.PartDuration
+					require.Less(s, lag, 15*time.Second)
+				}
+			})
+		})
+	}
 }

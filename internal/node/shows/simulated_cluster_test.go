@@ -72,6 +72,8 @@ type simulatedNode struct {
 	storeFault atomic.Int32
 	// process is nil while the node is stopped.
 	process *simulatedProcess
+	// isDiskFull keeps new entries from the disk.
+	isDiskFull bool
 	// cutoff is the capture time before which the node has expired its entries.
 	cutoff time.Time
 }
@@ -176,8 +178,9 @@ func (n *simulatedNode) getShowsDirectory() string {
 	return filepath.Join(n.config.DataDirectory, "shows")
 }
 
-// setDiskFull makes the writes of the node's catalogs fail, or undoes that.
+// setDiskFull makes the writes of the node's entries and catalogs fail, or undoes that.
 func (n *simulatedNode) setDiskFull(isFull bool) {
+	n.isDiskFull = isFull
 	from, to := n.getShowsDirectory(), n.getShowsDirectory()+".full"
 	if !isFull {
 		from, to = to, from
@@ -406,7 +409,7 @@ func (c *simulatedCluster) maintainLog() {
 				entry := &c.entries[index]
 				if entry.record.Entry.CaptureTime.Before(node.cutoff) {
 					entry.holders[node.index] = false
-				} else if !entry.holders[node.index] && slices.ContainsFunc(reachable, func(peer *simulatedNode) bool { return entry.holders[peer.index] }) && c.isLive(entry.record.Entry.Index) {
+				} else if !entry.holders[node.index] && !node.isDiskFull && slices.ContainsFunc(reachable, func(peer *simulatedNode) bool { return entry.holders[peer.index] }) && c.isLive(entry.record.Entry.Index) {
 					entry.holders[node.index], hasNewEntry = true, true
 				}
 			}

@@ -93,6 +93,7 @@ func (c *simulatedCluster) saveEntry(endsShow bool) {
 				holders = reachable
 			}
 		}
+		holders = slices.DeleteFunc(holders, func(node *simulatedNode) bool { return node.isDiskFull })
 		for _, node := range holders {
 			entry.holders[node.index] = true
 		}

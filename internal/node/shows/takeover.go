@@ -10,7 +10,7 @@ import (
 const (
 	// pollInterval is how often a replica that waits for the archive asks its peers.
 	pollInterval = 10 * time.Second
-	// A replica is stalled after stallTimeout without a round of uploads that succeeded. The next one takes over after takeoverTimeout more.
+	// A replica is stalled after stallTimeout without a round of uploads that succeeded. The next one takes over once it reports that, or after takeoverTimeout without an answer.
 	stallTimeout    = 15 * time.Second
 	takeoverTimeout = 25 * time.Second
 )
@@ -42,7 +42,7 @@ func (c *channel) updateTakeover(hasWork bool) {
 	} else if time.Since(c.polledAt) >= pollInterval {
 		c.needsExchange, c.polledAt = true, time.Now()
 	}
-	c.isAssisting = !c.peerProgressAt.IsZero() && time.Since(c.peerProgressAt) > takeoverTimeout
+	c.isAssisting = !c.peerProgressAt.IsZero() && time.Since(c.peerProgressAt) >= takeoverTimeout
 	if !hasWork || !c.isWorking() {
 		c.ownProgressAt = time.Time{}
 	} else if c.ownProgressAt.IsZero() {
@@ -53,10 +53,18 @@ func (c *channel) updateTakeover(hasWork bool) {
 // observeProgress takes the responses to an exchange. ordered is the result of orderReplicas.
 func (c *channel) observeProgress(ordered []string, responses map[string]exchangeMessage) {
 	earlier := ordered[:max(slices.Index(ordered, c.service.env.Self.Name), 0)]
-	if !c.peerProgressAt.IsZero() && slices.ContainsFunc(earlier, func(name string) bool {
-		response, hasAnswered := responses[name]
-		return hasAnswered && !response.IsStalled
-	}) {
-		c.peerProgressAt = time.Now()
+	if c.peerProgressAt.IsZero() {
+		return
+	}
+	stalledCount := 0
+	for _, name := range earlier {
+		if response, hasAnswered := responses[name]; response.IsStalled {
+			stalledCount++
+		} else if hasAnswered {
+			c.peerProgressAt = time.Now()
+		}
+	}
+	if stalledCount == len(earlier) {
+		c.peerProgressAt = time.Now().Add(-takeoverTimeout)
 	}
 }
