@@ -129,7 +129,10 @@ func (c *channel) visitShow(ctx context.Context, matches func(*catalog.Show) boo
 	} else if err != nil {
 		return err
 	} else if show := archived.FindVersion(&closed); show != nil && show.Timeline != nil {
-		visit(show)
+		// Another cluster may have continued the show.
+		own := *show
+		own.Next = min(own.Next, closed.Next)
+		visit(&own)
 		return nil
 	}
 	return fmt.Errorf("%s of show %s lacks its timeline", replay.TimelineName, closed.ID)

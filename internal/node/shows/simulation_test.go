@@ -394,9 +394,11 @@ func TestTwoClustersShareAnArchive(t *testing.T) {
 		s.runFor(settleDuration)
 		s.requireReplays(listItems(slices.Concat(first.entries, restored.entries)))
 		s.runFor(closeDuration)
-		for _, c := range s.clusters {
-			s.requireRecording(c, c.entries)
-			s.requireNoHold(c)
-		}
+		s.requireRecording(first, first.entries)
+		// Without its catalog, nothing names a running show whose start has expired.
+		retainedIndex := slices.IndexFunc(backup.entries, func(entry savedEntry) bool { return slices.Contains(entry.holders[:], true) })
+		s.requireRecording(restored, restored.entries[retainedIndex:])
+		s.requireNoHold(first)
+		s.requireNoHold(restored)
 	})
 }
