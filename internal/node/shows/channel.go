@@ -68,7 +68,7 @@ type channel struct {
 	isPeerBehind bool
 	// hasChanged is true if catalog differs from the last checkpoint, and isUrgent if that must not wait.
 	hasChanged, isUrgent bool
-	// needsSave is true if the file lacks knownRecord or a peer's copy.
+	// needsSave is true if the file lacks knownRecord, a peer's copy or the end of an upload.
 	needsSave bool
 	// hasNewAudience is true if the other replicas lack figures of the latest show.
 	hasNewAudience bool
@@ -135,6 +135,8 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	c.replicas = record.Replicas
 	isActive, isUnfinished := hasEntriesFrom(c.catalog.NextIndex), c.isUnfinished() || c.needsVerification()
+	// An upload can finish after its replica has stopped making checkpoints.
+	c.needsSave = c.needsSave || c.hold.Load() != nil && !isActive && !isUnfinished && !c.isWorking()
 	needsMaintenance := c.saved.openShowCount > 0 && time.Since(c.steppedAt) > maintenanceInterval
 	if !isActive && !isUnfinished && !c.needsExchange && !c.needsSave && !needsMaintenance && !c.hasChanged && !c.isPeerBehind && !c.audience.hasPending() {
 		c.updateTakeover(false)

@@ -48,6 +48,7 @@ func (s *simulation) logCatalogs() {
 			}
 			for _, c := range node.process.service.listChannels() {
 				c.update(func() {
+					s.Logf("%s/%s has saved %v, unarchived from %s", simulated.name, node.name, c.saved.position, c.saved.unarchivedTime)
 					for _, show := range c.catalog.Shows {
 						s.Logf("%s/%s at %v: show %s with entries %v, ended %t, revision %d, archived %d", simulated.name, node.name, c.catalog.Position, show.ID, show.Span, show.HasEnded, show.Revision, show.ArchivedRevision)
 					}

@@ -208,7 +208,7 @@ func (s *Show) Reopen(stored *Show) {
 // mergeProgress takes what the replica with other has archived and reported. other is a copy of the show with the same or fewer entries.
 func (s *Show) mergeProgress(other *Show) {
 	// Revisions count entries, so they are comparable only if both copies have had the same ones.
-	if s.Timeline == nil || other.Timeline == nil || other.Next > s.Next {
+	if s.Timeline == nil || other.Timeline == nil || other.Next > s.Next || s.Timeline.RuleVersion != other.Timeline.RuleVersion {
 		return
 	}
 	isLater := func(skipped Span) bool { return skipped.First >= other.Next }
@@ -221,7 +221,8 @@ func (s *Show) mergeProgress(other *Show) {
 			own.ArchivedRevision, own.MissingCount, own.Gaps = archived.ArchivedRevision, archived.MissingCount, archived.Gaps
 		}
 	}
-	if other.IsArchived() && s.HasEnded && s.Next == other.Next && s.Revision == other.Revision {
+	isUploaded := !slices.ContainsFunc(s.Timeline.Segments, func(segment Segment) bool { return !segment.IsArchived() })
+	if other.IsArchived() && isUploaded && s.HasEnded && s.Next == other.Next && s.Revision == other.Revision {
 		s.ArchivedRevision, s.GapCount = other.ArchivedRevision, other.GapCount
 		s.NotifiedRevision, s.VerificationCount = max(s.NotifiedRevision, other.NotifiedRevision), max(s.VerificationCount, other.VerificationCount)
 	}

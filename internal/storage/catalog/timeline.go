@@ -27,7 +27,7 @@ const (
 	// firstPosition and firstNumber leave room for late frames from before a show's first entry.
 	firstPosition = closeDelay
 	firstNumber   = 100
-	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, and a show after an outage starts at a keyframe.
+	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, an earlier start revises every segment, and a show after an outage starts at a keyframe.
 	currentRuleVersion = 1
 	// defaultFrameDuration is that of a frame without a neighbour.
 	defaultFrameDuration = time.Second / 30
@@ -380,13 +380,14 @@ func (t *Timeline) cut(position time.Duration, index uint64) {
 
 // extendBackTo moves the start of the timeline back to position, unless earlier segments have expired.
 func (t *Timeline) extendBackTo(position time.Duration) {
-	for index := 1; index < len(t.Segments) && position < t.Segments[0].Start && !t.HasExpired; index++ {
-		// The offsets of its events and gaps count from the start.
-		t.Segments[index].Revision++
+	if t.RuleVersion >= 1 && position < t.Segments[0].Start && !t.HasExpired {
+		// The offsets of events and gaps count from the start.
+		for index := range t.Segments {
+			t.Segments[index].Revision++
+		}
 	}
 	for first := &t.Segments[0]; position < first.Start && !t.HasExpired; first = &t.Segments[0] {
 		if t.getSegmentEnd(0)-position > MaxSegmentDuration && t.getSegmentEnd(0)-first.Start >= MinSegmentDuration-keyframeTolerance {
-			first.Revision++
 			t.Segments = slices.Insert(t.Segments, 0, Segment{Start: first.Start, Time: first.Time, FirstIndex: first.FirstIndex, AudioVersion: first.AudioVersion})
 			first, t.FirstNumber = &t.Segments[0], t.FirstNumber-1
 		}
