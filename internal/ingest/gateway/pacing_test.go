@@ -15,6 +15,7 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media/bitstream"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 const (
@@ -168,8 +169,16 @@ func TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity(t *testing.T) {
 // Each case has the arrival times of the other value of isPause, so only the pings differ.
 func TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity(t *testing.T) {
 	t.Parallel()
+	checkPauseAndStall(t, true)
+}
+
+func TestPauseAndStallOfAnEncoderThatAnswersNoPingsAreDistinguished(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) { checkPauseAndStall(t, false) })
+}
+
+func checkPauseAndStall(t *testing.T, answersPings bool) {
 	for _, test := range []uplinkCase{{isAudioOnly: true, capacity: 0.999}, {frameRate: 30, capacity: 0.95}, {frameRate: 30, capacity: 1}} {
-		test.answersPings = true
+		test.answersPings = answersPings
 		for _, test.isPause = range []bool{false, true} {
 			for _, test.hidesSaturation = range []bool{false, true} {
 				for _, test.sendBufferSize = range []int{0, 96 << 10} {

@@ -10,6 +10,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 type discoveryCase struct {
@@ -81,6 +82,13 @@ func TestStaleNodeLearnsTheMembersOnlyFromANodeThatWasNeverRemoved(t *testing.T)
 			checkDiscovery(t, test)
 		})
 	}
+}
+
+// The node "other" shows the endorsement that it had before its removal, which the stale node has missed.
+func TestStaleNodeDoesNotTrustANodeWhoseRemovalItHasMissed(t *testing.T) {
+	knownbug.ExpectFailure(t, "SEC-2", func(t *testing.T) {
+		checkDiscovery(t, discoveryCase{role: cluster.RoleRegional, chain: []string{"known", "other"}})
+	})
 }
 
 // A node that has missed a removal cannot tell it from an outage of the registry. This is the bound of docs/guarantees.md.

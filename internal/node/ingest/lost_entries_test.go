@@ -15,6 +15,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 const audioFrameDuration = 64 * time.Millisecond
@@ -139,6 +140,16 @@ func TestUnknownEventIDIsRefusedOnlyAfterALossOfEntries(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEventIDIsNotTakenForUnknownAfterARollbackOfEveryDiskBeforeANewSession(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-24", func(t *testing.T) {
+		log := &memoryLog{T: t, now: time.Now()}
+		log.cutGeneration(1, 2*time.Minute, 0, 110*time.Second, 0)
+		log.deleteEntries(0, time.Minute)
+		log.cutGeneration(2, 5*time.Second, 0, 5*time.Second, 0)
+		require.Error(t, log.checkUnknownID())
+	})
 }
 
 // No log tells this rollback from a cold start, so its IDs are forgotten. A repeated one then makes an event with another sequence.

@@ -10,10 +10,11 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
-// The silent replica may have saved any ID together with the restarted one, whose disk may be old.
-func TestUnknownEventIDIsRefusedAfterTwoReplicaLossesUntilTheSilentOneReturns(t *testing.T) {
+// startShowAfterTwoReplicaLosses returns a live show in a second generation. Of the first one's replicas, b has restarted and c is silent.
+func startShowAfterTwoReplicaLosses(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.startHost(nil)
 	f.waitForParts(3)
@@ -28,6 +29,19 @@ func TestUnknownEventIDIsRefusedAfterTwoReplicaLossesUntilTheSilentOneReturns(t 
 		status := f.getStatus()
 		return status.State == StateLive && media.GenerationOf(status.PartIndex) == 2
 	})
+	return f
+}
+
+func TestNewEventIDIsSavedAfterTwoReplicaLosses(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-8", func(t *testing.T) {
+		_, err := startShowAfterTwoReplicaLosses(t).appendEvent("new", 10)
+		require.NoError(t, err)
+	})
+}
+
+// The silent replica may have saved any ID together with the restarted one, whose disk may be old.
+func TestUnknownEventIDIsRefusedAfterTwoReplicaLossesUntilTheSilentOneReturns(t *testing.T) {
+	f := startShowAfterTwoReplicaLosses(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()
 	_, err := AppendEvent(ctx, f.cluster.Node("d").Environment, testChannel, media.Event{ID: "new", Type: "bid"})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -135,5 +136,18 @@ func TestEveryEventIsReleasedOnceInOrderOfSequence(t *testing.T) {
 			answerRequest(hole)
 		}
 		require.Equal(t, expected, append(released, releaseAll(&queue, 0, math.MaxInt64)...))
+	})
+}
+
+func TestEventsKeepTheirOrderWhileMissedOnesAreUnavailable(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-36", func(t *testing.T) {
+		var queue Queue[uint64]
+		start, now := time.Unix(1, 0), 10*time.Second
+		queue.ObserveEntries(0, Position{Index: 1, CaptureTime: start, NextSequence: 1}, nil)
+		queue.ObserveEntries(0, Position{Index: 9, CaptureTime: start.Add(2 * time.Second), NextSequence: 3}, []Event[uint64]{{Sequence: 2, ID: "second", Value: 2}})
+		released := releaseAll(&queue, now, now)
+		hole, _ := queue.FindHole()
+		queue.ObservePage(now, hole, []Event[uint64]{{Sequence: 1, ID: "first", Value: 1}}, 0)
+		require.Equal(t, []uint64{1, 2}, append(released, releaseAll(&queue, now, now)...))
 	})
 }

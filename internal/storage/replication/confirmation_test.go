@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // saveOnOneDisk returns a slot that b has marked as saved, that a holds as tentative, and that c lacks.
@@ -59,6 +60,14 @@ func TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
 }
 
 func TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk(t *testing.T) {
+	checkEntryOfLoneReplica(t, false)
+}
+
+func TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) { checkEntryOfLoneReplica(t, true) })
+}
+
+func checkEntryOfLoneReplica(t *testing.T, isDetermined bool) {
 	s := startQuietStream(t)
 	s.advance(150 * time.Millisecond)
 	require.False(t, s.findNode("b").machine.IsProvisional(simulatedStream, s.getStatus("b").Top.Slot))
@@ -66,7 +75,7 @@ func TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk(t *t
 	s.findNode("b").links["a"].cutUntil = until
 	s.partitionNodes(until, "c")
 	s.advance(150 * time.Millisecond)
-	s.requireSurvivalOfServedSlot(t, slot, false)
+	s.requireSurvivalOfServedSlot(t, slot, isDetermined)
 }
 
 func TestMarksOfAPredecessorAndItsSuccessorConfirmNothing(t *testing.T) {
