@@ -11,8 +11,12 @@ import (
 
 // checkPath leaves the path to one response with audio if that has fallen behind. An edge that selects the rendition does so itself.
 func (v *Viewer) checkPath(now time.Duration) {
-	if !v.buffer.HasStarted() || v.ladder.IsDelegated(now) || v.bitrates[media.TrackAudio] == 0 {
+	isConnecting := !v.buffer.HasStarted() && now-v.joinTime < ladder.RequestRoundTrips*v.clock.RoundTrip()
+	if isConnecting || v.ladder.IsDelegated(now) || v.bitrates[media.TrackAudio] == 0 {
 		v.path = ladder.PathMonitor{}
+		return
+	}
+	if v.hedger.IsInGrace(now) {
 		return
 	}
 	sample := ladder.PathSample{AudioEnd: v.audioEndCaptured, ByteCount: int(v.servedBytes.Load())}
@@ -32,11 +36,12 @@ func (v *Viewer) checkPath(now time.Duration) {
 		v.hedger.ObserveReconnect(now)
 	}
 	v.ladder.PostponeStepUp(now)
+	v.restartJoin()
+	replacesAudio := hasFallenBehind && v.path.IsRequestSooner(now, v.clock.RoundTrip())
 	audio := v.selectAudioTracks()
 	v.streams.close(func(stream *viewerStream) bool {
-		// Any other response has older audio in the path than a new one would request.
 		isNew := stream.role == roleActive && stream.streamTracks == audio && now-stream.roleTime < failover.SilenceTimeout
-		isClosed := !stream.audio || hasFallenBehind && !isNew
+		isClosed := !stream.audio || replacesAudio && !isNew || hasFallenBehind && (isHedge(stream) || stream.video != noVideo)
 		if isClosed && stream.video != noVideo {
 			v.reportGap(ViewerGap{Track: stream.video, From: max(stream.nextVideo, stream.request.VideoFrom), To: math.MaxUint64, Cause: ViewerGapLadderStep})
 		}

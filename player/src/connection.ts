@@ -33,6 +33,12 @@ export async function fetchUncached(url: string, options: RequestInit = {}): Pro
   return fetchUncached(url, options);
 }
 
+/** Reports whether requests to edgeUrl are known to wait for each other in one connection. */
+export function usesHttp2(edgeUrl: string): boolean {
+  const entries = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
+  return entries.findLast(({ name, nextHopProtocol }) => nextHopProtocol && name.startsWith(edgeUrl))?.nextHopProtocol === "h2";
+}
+
 export function hasSecondConnection(edgeUrl: string): boolean {
   return edgeUrl.startsWith("https:") && new URL(edgeUrl).origin === globalThis.origin;
 }
@@ -49,7 +55,7 @@ export class ConnectionCheck {
     const options: RequestInit = { method: "HEAD", redirect: "manual", signal: this.#controller.signal };
     const other = credentials === "omit" ? "same-origin" : "omit";
     const tryOther = async () => {
-      if (this.result !== "pending") return;
+      if (this.result !== "pending" || !hasSecondConnection(url)) return;
       const { ok } = await fetchUncached(url, { ...options, credentials: other });
       if (!ok || !this.finish("switched")) return;
       credentials = other;

@@ -1,5 +1,5 @@
 // Tests a silent connection, and a link that carries only audio, with requests of its own. Times are in ms.
-import { ConnectionCheck, hasSecondConnection } from "./connection.js";
+import { ConnectionCheck, hasSecondConnection, usesHttp2 } from "./connection.js";
 import { SILENCE_TIMEOUT } from "./failover.js";
 import { probeLink } from "./probe.js";
 import { formatChannelUrl } from "./protocol.js";
@@ -16,6 +16,8 @@ export class LinkChecker {
   #probeTime = 0;
   /** The latest check during the current silence of all responses, which started at readTime. */
   #silence: { check: ConnectionCheck; readTime: number } | undefined;
+  /** The check of waitForCancelledVideo. */
+  #drainCheck: ConnectionCheck | undefined;
 
   constructor(
     readonly viewer: Viewer,
@@ -25,19 +27,46 @@ export class LinkChecker {
   /** Ends the check that is running, if any. */
   finishCheck(result: "cancelled" | "timed_out"): void {
     this.#silence?.check.finish(result);
+    this.#drainCheck?.finish(result);
+  }
+
+  /**
+   * No reset reaches past a proxy that terminates TLS, so a response that is cancelled on a congested link stays in its HTTP/2
+   * connection. Without a WebSocket, one small request at a time then finds its end, or the page's other connection.
+   */
+  waitForCancelledResponses(now: number): void {
+    const { router, sessions, protocol } = this.viewer;
+    const [{ url }, result] = [router.edge, this.#drainCheck?.result];
+    if (result === "pending") return;
+    if (result === "switched" || result === "timed_out") {
+      // The rest still takes a share of the link, which no transfer shows.
+      this.viewer.ladder.observeCongestion(now, 0);
+      this.#probeTime = now + FAILED_PROBE_INTERVAL;
+    }
+    const isStillDraining = result === "timed_out" && router.drainingUrl === url && router.alternates.length === 0;
+    [this.#drainCheck, router.drainingUrl] = [undefined, ""];
+    const hasOnlyFetch = protocol === "hls" || !offersWebSocket(url);
+    if (isStillDraining || (sessions.isProxied && router.hasUndrainedResponse(now) && hasOnlyFetch && usesHttp2(url))) {
+      this.#drainCheck = this.#startCheck(url);
+      router.startDraining();
+    }
+  }
+
+  #startCheck(url: string): ConnectionCheck {
+    const { source } = this.options;
+    const sessionUrl = `${formatChannelUrl(url, source.channel, source.token)}session?from=${this.viewer.audio.nextIndex}`;
+    return new ConnectionCheck(sessionUrl, source.clock.roundTrip, () => this.viewer.router.abandonConnection(url));
   }
 
   /** Leaves the connection to the serving edge if nothing arrives over it, and the page's other connection works. */
   checkConnection(now: number): void {
-    const [{ url }, { readTime }, { source }] = [this.viewer.router.edge, this.viewer, this.options];
+    const [{ url }, { readTime }] = [this.viewer.router.edge, this.viewer];
     if (this.#silence?.readTime !== readTime) this.#silence?.check.finish("cancelled");
     else if (this.#silence.check.result !== "timed_out") return;
     // On a constrained link, a request would prevent the router's reset, and a handshake would delay audio.
     const timeout = this.viewer.ladder.isConstrained(now) ? ANSWER_TIMEOUT : SILENCE_TIMEOUT;
     if (readTime === 0 || now - readTime < timeout || !hasSecondConnection(url)) return;
-    const sessionUrl = `${formatChannelUrl(url, source.channel, source.token)}session?from=${this.viewer.audio.nextIndex}`;
-    const check = new ConnectionCheck(sessionUrl, source.clock.roundTrip, () => this.viewer.router.abandonConnection(url));
-    this.#silence = { check, readTime };
+    this.#silence = { check: this.#startCheck(url), readTime };
   }
 
   /** Moves video that has fallen back on an ordinary request to a WebSocket, once one opens. */

@@ -2,6 +2,7 @@
 // machine and explains each constant; both pass internal/playback/ladder/testdata. Times are in ms.
 import { computeRate } from "./ladder.js";
 
+export const REQUEST_ROUND_TRIPS = 4;
 const MAX_CALM_LAG = 350;
 const MIN_BEHIND_LAG = 600;
 const MAX_TOLERATED_LAG = 1000;
@@ -46,6 +47,11 @@ export class PathMonitor {
   /** Records a status on a response with audio, which an idle path would have delivered at freshTime. */
   observeStatus(freshTime: number): void {
     this.#freshTime = Math.max(this.#freshTime, freshTime);
+  }
+
+  /** Reports whether a new request brings current audio sooner than the response that is behind. */
+  isRequestSooner(now: number, roundTrip: number): boolean {
+    return now - this.#freshTime > REQUEST_ROUND_TRIPS * roundTrip;
   }
 
   /** Returns the path's throughput in bit/s if it has just fallen behind. */

@@ -27,6 +27,11 @@ const MAX_RETIRED_DURATION = 5000;
 
 export type StreamTracks = Pick<Stream, "hasAudio" | "video" | "maxVideo" | "isWhole">;
 
+interface Cancellation {
+  url: string;
+  time: number;
+}
+
 function hasTracks(stream: Stream, { hasAudio, video, maxVideo, isWhole }: StreamTracks): boolean {
   return stream.hasAudio === hasAudio && stream.video === video && stream.maxVideo === maxVideo && !stream.isWhole === !isWhole;
 }
@@ -52,11 +57,14 @@ export class Router {
   isInOutage = false;
   /** A request that starts before this time would prevent a reset of the connection. */
   resetEndTime = 0;
+  /** The edge whose connection still delivers cancelled responses. A request would only lengthen that queue. */
+  drainingUrl = "";
   #failureCount = 0;
   #videoFailureCount = 0;
   #retryTime = 0;
-  /** The edge at which video was last cancelled, and when. */
-  #cancelledVideo: { url: string; time: number } | undefined;
+  /** The last video, and the last silent audio, that was cancelled in the page's connection. */
+  #cancelledVideo: Cancellation | undefined;
+  #cancelledAudio: Cancellation | undefined;
   #checkTime = Infinity;
   readonly #hedger = new Hedger();
   /** The retired streams that must not become active again. */
@@ -74,8 +82,10 @@ export class Router {
     this.streams = this.streams.filter((stream) => !closed.includes(stream));
     for (const stream of closed) {
       stream.controller.abort();
-      if (stream.video && stream.state && !stream.hasOwnConnection)
-        this.#cancelledVideo = { url: stream.edge.url, time: performance.now() };
+      if (stream.hasOwnConnection) continue;
+      const cancellation = { url: stream.edge.url, time: performance.now() };
+      if (stream.video && stream.state) this.#cancelledVideo = cancellation;
+      else if (cancellation.time - stream.meter.readTime >= SILENCE_TIMEOUT) this.#cancelledAudio = cancellation;
     }
   }
 
@@ -84,9 +94,8 @@ export class Router {
    * and audio waits for it. Only the edge can close that connection. Reports whether it was asked to.
    */
   #resetBlockedConnection(now: number, audioSilence: number): boolean {
-    const { url, time } = this.#cancelledVideo ?? { url: "", time: 0 };
-    if (url !== this.edge.url || !url.startsWith("https:") || now - time > CANCELLED_VIDEO_MEMORY) return false;
-    if (audioSilence < BLOCKED_AUDIO_TIMEOUT || !this.host.ladder.isConstrained(now)) return false;
+    if (this.drainingUrl || audioSilence < BLOCKED_AUDIO_TIMEOUT || !this.#isRecent(now, this.#cancelledVideo)) return false;
+    const { url } = this.edge;
     this.abandonConnection(url);
     this.host.cancelBackgroundRequests();
     // The reset may end this request too.
@@ -98,7 +107,7 @@ export class Router {
   /** Closes the streams at url, whose connection the page has left. */
   abandonConnection(url: string): void {
     this.closeStreams(({ edge, hasOwnConnection }) => edge.url === url && !hasOwnConnection);
-    this.#cancelledVideo = undefined;
+    this.#cancelledVideo = this.#cancelledAudio = undefined;
   }
 
   /**
@@ -112,11 +121,11 @@ export class Router {
     this.#hedger.observeReconnect(now);
   }
 
-  /** Leaves a path that has fallen behind to one response for required. Any but a new one has older audio in the path than a request would get. */
-  relievePath(now: number, required: StreamTracks[]): void {
+  /** Leaves a path that has fallen behind to one response with audio, which is a new one if replacesAudio. */
+  relievePath(now: number, required: StreamTracks[], replacesAudio: boolean): void {
     const isNew = (stream: Stream) =>
       stream.role === "active" && now - stream.roleTime < SILENCE_TIMEOUT && required.some((tracks) => hasTracks(stream, tracks));
-    this.closeStreams((stream) => !isNew(stream));
+    this.closeStreams((stream) => (replacesAudio ? !isNew(stream) : stream.role === "hedge" || stream.video > 0));
     this.#hedger.observeReconnect(now);
   }
 
@@ -149,7 +158,7 @@ export class Router {
         now - stream.meter.readTime < SILENCE_TIMEOUT / 2;
       const candidates = this.streams.filter((stream) => carries(stream, tracks));
       let stream = candidates.find(({ role }) => role === "active") ?? candidates.find(isReusable);
-      if (!stream && now < this.#retryTime) continue;
+      if (!stream && (now < this.#retryTime || this.edge.url === this.drainingUrl)) continue;
       // A stream that is retired from the start ends at the first keyframe of the required one.
       const interimVideo = stream || tracks.hasAudio ? 0 : host.video.selectInterimTrack(now, tracks.video);
       if (interimVideo)
@@ -176,12 +185,40 @@ export class Router {
     });
   }
 
+  /** Precedes each round of checks. */
+  observeCheck(now: number): void {
+    this.#hedger.observePause(now, now - this.#checkTime - MAX_CHECK_INTERVAL, this.host.readTime);
+    this.#checkTime = now;
+  }
+
+  /** Reports whether the page was paused, and must read its connections before it judges them. */
+  isInGrace(now: number): boolean {
+    return this.#hedger.isInGrace(now);
+  }
+
+  /** Reports whether a response was just cancelled on a congested link, with data left in the page's connection to the serving edge. */
+  hasUndrainedResponse(now: number): boolean {
+    return this.#isRecent(now, this.#cancelledVideo) || this.#isRecent(now, this.#cancelledAudio);
+  }
+
+  /** Opens no stream at the serving edge until the caller clears drainingUrl. */
+  startDraining(): void {
+    [this.drainingUrl, this.#cancelledVideo, this.#cancelledAudio] = [this.edge.url, undefined, undefined];
+  }
+
+  #isRecent(now: number, { url, time }: Cancellation = { url: "", time: 0 }): boolean {
+    return (
+      url === this.edge.url &&
+      url.startsWith("https:") &&
+      now - time <= CANCELLED_VIDEO_MEMORY &&
+      this.host.ladder.isConstrained(now)
+    );
+  }
+
   /** Opens hedges while audio is missing. The serving edge's streams stay open. */
   checkLiveness(now: number): void {
     const { host } = this;
-    this.#hedger.observePause(now, now - this.#checkTime - MAX_CHECK_INTERVAL, host.readTime);
-    this.#checkTime = now;
-    if (this.#hedger.isInGrace(now)) return;
+    if (this.isInGrace(now)) return;
     const active = this.streams.filter(({ role }) => role === "active");
     const audio = active.find(({ hasAudio }) => hasAudio);
     const audioSilence = now - (audio?.meter.readTime ?? now);
@@ -212,9 +249,10 @@ export class Router {
     if (!target) return;
     const prefersOtherRegion = this.#hedger.prefersOtherRegion(now, target, audio.state?.isolated ?? false);
     const edge = target === "serving_edge" ? this.edge : this.#takeAlternate(target, prefersOtherRegion);
-    if (target === "other_site" && edge === this.edge) return;
+    if ((target === "other_site" && edge === this.edge) || edge.url === this.drainingUrl) return;
     this.#hedger.observeHedge(now);
-    this.#open(now, edge, { hasAudio: true, video: 0, maxVideo: 0 }, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
+    const tracks = { hasAudio: true, video: 0, maxVideo: 0, isWhole: audio.isWhole ?? false };
+    this.#open(now, edge, tracks, "hedge").isInBackoff = this.#hedger.isInBackoff(now);
   }
 
   /** Takes note of an audio span. isFirstCopy is false if another stream has delivered it already. A late span ends no fault. */

@@ -18,6 +18,8 @@ export class SessionKeeper {
   trackChange: { index: number; time: number } | undefined;
   /** What the edge measured at the last session. */
   edgeRoundTrip = 0;
+  /** True if the edge has seen a proxy in the last session's request, or cannot tell. */
+  isProxied = false;
   /** When the last session was requested or applied. */
   #time = 0;
   /** When the first session arrived during the latest silence of all streams. */
@@ -46,6 +48,7 @@ export class SessionKeeper {
   }
 
   #applyEdge({ edge, alternates, state, budget_ms, adapts, immediate, round_trip_us }: Session): void {
+    this.isProxied = !adapts;
     this.edgeRoundTrip = (round_trip_us ?? 0) / 1000;
     this.viewer.ladder.edgeAdapts =
       adapts === true && this.viewer.protocol !== "hls" && this.options.source.clock.roundTrip < DISTANT_ROUND_TRIP;

@@ -105,7 +105,7 @@ export class VideoReceiver {
     [stream.chunkTransfer, stream.isLate, stream.lateCount] = [NO_TRANSFER, false, 0];
     if (!isSelected || this.options.playout.hasStarted || this.track === 0) return;
     stream.isLive = false;
-    this.#restartJoin();
+    this.restartJoin();
   }
 
   /** A video stream that is silent while audio arrives has stalled. */
@@ -206,10 +206,11 @@ export class VideoReceiver {
         : isPredecessor && planner.keepsPredecessor(next, speed, this.viewer.tracks.measureSpeed(selected));
     if (isKept) return;
     this.viewer.router.closeStreams(({ video }) => video === stream.video);
-    if (!playout.hasStarted) this.#restartJoin();
+    if (!playout.hasStarted) this.restartJoin();
   }
 
-  #restartJoin(): void {
+  /** Drops the video of a join that has not started to play. */
+  restartJoin(): void {
     this.options.playout.restartJoin();
     this.cursor.track = 0;
   }

@@ -8,7 +8,7 @@ import { readHls } from "./hls-reader.js";
 import { AUDIO_ONLY, Ladder, STEP_DOWN_RESERVE } from "./ladder.js";
 import { LinkChecker } from "./link-checker.js";
 import { HANDOVER_MEMORY, HANDOVER_RESERVE } from "./pacer.js";
-import { PathMonitor } from "./path.js";
+import { PathMonitor, REQUEST_ROUND_TRIPS } from "./path.js";
 import type { Playout } from "./playout.js";
 import { type Edge, formatChannelUrl, TRACK_ENTRIES, TRACK_VIDEO_0 } from "./protocol.js";
 import { readPush } from "./push-reader.js";
@@ -118,9 +118,12 @@ export class Viewer implements RouterHost {
         this.router.closeStreams(() => true);
       }
       this.router.isInOutage &&= !playout.isPlaying;
+      this.router.observeCheck(now);
       this.#checkPath(now);
+      this.#linkChecker.waitForCancelledResponses(now);
       this.router.checkLiveness(now);
       if (this.ladder.isDelegated(now) && !this.isPreloading) this.router.leaveCollapsedStream(now, this.selectedVideo);
+      this.#linkChecker.waitForCancelledResponses(now);
       this.router.reconcile(now, this.#listRequiredStreams(now));
       if (now >= this.router.resetEndTime) this.#startBackgroundRequests(now);
     }
@@ -136,10 +139,12 @@ export class Viewer implements RouterHost {
   /** Leaves the path to one response with audio if that has fallen behind. An edge that selects the rendition does so itself. */
   #checkPath(now: number): void {
     const { playout, source } = this.#options;
-    if (!playout.hasStarted || this.ladder.isDelegated(now) || !this.tracks.hasAudio) {
+    const isConnecting = !playout.hasStarted && now - this.video.position.joinTime < REQUEST_ROUND_TRIPS * source.clock.roundTrip;
+    if (isConnecting || this.isPreloading || this.ladder.isDelegated(now) || !this.tracks.hasAudio) {
       this.path = new PathMonitor();
       return;
     }
+    if (this.router.isInGrace(now)) return;
     const throughput = this.path.observe(now, {
       audioEnd: this.audio.lag.endCaptureTime,
       byteCount: this.#servedBytes,
@@ -151,10 +156,11 @@ export class Viewer implements RouterHost {
     if (!this.path.excludesVideo) return;
     if (throughput !== undefined) {
       this.ladder.observeCongestion(now, throughput);
-      this.router.relievePath(now, this.#listRequiredStreams(now));
+      this.router.relievePath(now, this.#listRequiredStreams(now), this.path.isRequestSooner(now, source.clock.roundTrip));
     }
     this.ladder.postponeStepUp(now);
     this.router.closeStreams(({ hasAudio }) => !hasAudio);
+    if (!playout.hasStarted) this.video.restartJoin();
   }
 
   #listRequiredStreams(now: number): StreamTracks[] {
@@ -265,6 +271,7 @@ export class Viewer implements RouterHost {
   }
 
   #startBackgroundRequests(now: number): void {
+    if (this.router.drainingUrl === this.router.edge.url) return;
     this.#linkChecker.checkConnection(now);
     if (this.path.isBehind) return;
     if (this.sessions.isDue(now)) this.sessions.refresh(now);

@@ -2,6 +2,9 @@ package ladder
 
 import "time"
 
+// RequestRoundTrips cover a new connection with TLS, a request and its backlog.
+const RequestRoundTrips = 4
+
 const (
 	// A lag below maxCalmLag is the wait for a part or a heartbeat.
 	maxCalmLag = 350 * time.Millisecond
@@ -62,6 +65,11 @@ func (m *PathMonitor) IsBehind() bool { return m.isBehind }
 
 // ExcludesVideo reports whether the path is behind, or has been silent and has not caught up since.
 func (m *PathMonitor) ExcludesVideo() bool { return m.isBehind || m.isSilent }
+
+// IsRequestSooner reports whether a new request brings current audio sooner than the response that is behind.
+func (m *PathMonitor) IsRequestSooner(now, roundTrip time.Duration) bool {
+	return now-m.freshTime > RequestRoundTrips*roundTrip
+}
 
 // Observe reports whether the path has just fallen behind, and then returns its throughput in bit/s.
 func (m *PathMonitor) Observe(now time.Duration, sample PathSample) (throughput int, hasFallenBehind bool) {
