@@ -42,19 +42,18 @@ func (s *indexSummary) scanFirst(ctx context.Context) iter.Seq2[*media.IndexReco
 	}
 }
 
-// addBoundaryRuns updates lastRun and followingRun.
+// addBoundaryRuns updates lastRun and followingRun. Runs overlap where a host has resent frames.
 func (t *trackSummary) addBoundaryRuns(runs []Run) {
-	compare := func(a, b *Run) int {
-		return compareKeys(frameKey{session: a.Session, number: a.First}, frameKey{session: b.Session, number: b.First})
-	}
+	getFirstKey := func(run *Run) frameKey { return frameKey{session: run.Session, number: run.First} }
+	getEndKey := func(run *Run) frameKey { return frameKey{session: run.Session, number: run.First + uint64(run.Count)} }
 	for position := range runs {
 		switch run := &runs[position]; {
 		case run.Track != t.config.Track || run.Count == 0:
 		case t.index.isBeforeEnd((&frameRange{Run: *run}).findStart()):
-			if t.lastRun == nil || compare(run, t.lastRun) > 0 {
+			if t.lastRun == nil || compareKeys(getEndKey(run), getEndKey(t.lastRun)) > 0 {
 				t.lastRun = run
 			}
-		case t.followingRun == nil || compare(run, t.followingRun) < 0:
+		case t.followingRun == nil || compareKeys(getFirstKey(run), getFirstKey(t.followingRun)) < 0:
 			t.followingRun = run
 		}
 	}

@@ -115,3 +115,14 @@ func TestRangeHasTheLateFramesOfEntriesThatPrecedeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestResentFramesAtTheEndOfARangeAreNoLoss(t *testing.T) {
+	newRun := func(first uint64, count int, decodeTime time.Duration) Run {
+		return Run{IsBacklog: true, BacklogRange: media.BacklogRange{Session: 1, Track: media.TrackAudio, First: first, Count: count, FirstDecodeTime: decodeTime}}
+	}
+	track := &trackSummary{index: &indexSummary{selection: Range{To: media.GetSessionStart(1).Add(time.Second)}}, config: media.TrackConfig{Track: media.TrackAudio}}
+	track.addBoundaryRuns([]Run{newRun(5, 5, 0), newRun(20, 5, 2*time.Second)})
+	require.True(t, track.precedesLoss())
+	track.addBoundaryRuns([]Run{newRun(0, 20, 0)})
+	require.False(t, track.precedesLoss())
+}
