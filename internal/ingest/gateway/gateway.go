@@ -25,6 +25,8 @@ const originTimeout = 2 * time.Second
 type Gateway struct {
 	// Authorize returns the options of the publisher for a stream, or the reason to refuse it.
 	Authorize func(ctx context.Context, request source.Request) (client.PublisherOptions, error)
+	// NewAccessCheck, if set, is called after Authorize. The stream ends once the function that it returns fails.
+	NewAccessCheck func(source.Request) func() error
 	// OnRefused, if set, reports each stream that is refused or ends with an error.
 	OnRefused func(source.Request, error)
 	// OnDefect, if set, reports each packet that is dropped or repaired.
@@ -36,6 +38,7 @@ type Gateway struct {
 	RefusesUnsavedMedia bool
 
 	publishers publisherTable
+	sessions   sessionTable
 }
 
 // ServeSource relays one encoder until it leaves, is refused, or ctx ends. It then
@@ -49,7 +52,18 @@ func (g *Gateway) ServeSource(ctx context.Context, request source.Request, conne
 func (g *Gateway) serveSource(ctx context.Context, request source.Request, connection source.Connection, isRTMP bool, markAuthenticated func()) {
 	logger, id := g.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress), streamID{request.Channel, request.StreamKey}
 	var lease *publisherLease
+	var admitted *session
+	var drain sync.WaitGroup
+	defer drain.Wait()
 	options, err := g.Authorize(ctx, request)
+	if err == nil {
+		checkAccess := func() error { return nil }
+		if g.NewAccessCheck != nil {
+			checkAccess = g.NewAccessCheck(request)
+		}
+		admitted = g.sessions.openSession(id, checkAccess)
+		defer admitted.close()
+	}
 	if err == nil && isRTMP {
 		// Beside the encoder only the cluster knows the key. A publisher without frames replaces no host.
 		if lease = g.publishers.acquireFreeLease(ctx, id); lease != nil {
@@ -73,31 +87,35 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 			}
 		})
 		stream.isByteStream = request.IsByteStream
-		probeContext := ctx
-		if lease != nil {
-			probeContext = lease.ctx
-		}
-		err = relayPackets(probeContext, connection, stream, func() (bool, error) {
-			return writer.isFull() || writer.hasFrames && (!isRTMP || stream.hasShownCodecs()), nil
-		})
-		hasLeft := isDisconnect(err) || errors.Is(err, client.ErrReplaced)
-		if hasLeft {
-			_ = stream.flush() // The frames before an error are still saved.
-		}
-		if err == nil || hasLeft && writer.hasFrames {
+		err = admitted.runInterruptibly(connection, func() error {
+			probeContext := ctx
+			if lease != nil {
+				probeContext = lease.ctx
+			}
+			err := relayPackets(probeContext, connection, stream, func() (bool, error) {
+				return writer.isFull() || writer.hasFrames && (!isRTMP || stream.hasShownCodecs()), nil
+			})
+			hasLeft := isDisconnect(err) || errors.Is(err, client.ErrReplaced)
+			if hasLeft {
+				_ = stream.flush() // The frames before an error are still saved.
+			}
+			if err != nil && (!hasLeft || !writer.hasFrames) {
+				return err
+			} else if refusal := admitted.startPublishing(probeContext); refusal != nil {
+				return refusal
+			}
 			if lease == nil {
 				lease = g.publishers.acquireLease(ctx, id)
 			}
 			if startError := g.ensurePublisher(lease, options); startError != nil {
-				err = startError
-			} else if err = cmp.Or(writer.attach(lease.publisher), err); err == nil {
-				err = g.relayToPublisher(lease, connection, stream, logger)
+				return startError
+			} else if err = cmp.Or(writer.attach(lease.publisher), err); err != nil {
+				return err
 			}
-		}
+			return g.relayToPublisher(lease, connection, stream, logger)
+		})
 		logger = logger.With("defects", defectCounts)
 	}
-	var drain sync.WaitGroup
-	defer drain.Wait()
 	if lease != nil {
 		drain.Go(func() { g.publishers.releaseLease(lease, logger) })
 	}

@@ -97,7 +97,10 @@ func (s *rtmpSource) Close(reason error) {
 	if reason != nil {
 		s.server.Refuse(selectRefusalCode(reason), reason)
 	}
-	_, _ = io.Copy(io.Discard, s.conn)
+	// An evicted connection no longer counts towards a limit, so it must not linger.
+	if !errors.Is(reason, errEvicted) {
+		_, _ = io.Copy(io.Discard, s.conn)
+	}
 }
 
 func selectRefusalCode(reason error) rtmp.RefusalCode {

@@ -41,6 +41,7 @@ type channel struct {
 func (c *channel) addConnection(host *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.evictConnection()
 	c.lastSequence++
 	c.connections[host], host.sequence = struct{}{}, c.lastSequence
 	// The key may have changed since it was checked.
@@ -119,13 +120,14 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for host.hello.Lane == publish.LaneVideo && c.show != nil && c.show.cutter.IsBacklogFull() && ctx.Err() == nil {
+	isAttached := func() bool { _, exists := c.connections[host]; return exists }
+	for host.hello.Lane == publish.LaneVideo && c.show != nil && c.show.cutter.IsBacklogFull() && ctx.Err() == nil && isAttached() {
 		// The next entries take the queued frames. Until then, TCP's flow control holds the host back.
 		c.mutex.Unlock()
 		time.Sleep(backlogPollInterval)
 		c.mutex.Lock()
 	}
-	if _, isAttached := c.connections[host]; !isAttached {
+	if !isAttached() {
 		return nil
 	}
 	switch message := message.(type) {

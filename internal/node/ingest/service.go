@@ -91,7 +91,8 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 		originWorkers: map[*originWorker]struct{}{},
 	}
 	s.relay = gateway.Gateway{
-		Authorize: s.authorizeEncoder, Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true, FindReconnectURL: s.findReconnectURL,
+		Authorize: s.authorizeEncoder, NewAccessCheck: s.newAccessCheck,
+		Logger: env.Logger, OnDefect: s.metrics.countDefect, RefusesUnsavedMedia: true, FindReconnectURL: s.findReconnectURL,
 		OnRefused: func(request source.Request, _ error) { s.metrics.refusals.WithLabelValues(request.Protocol).Inc() },
 	}
 	var err error
