@@ -42,3 +42,11 @@ func (b *batcher) scheduleFlush() bool {
 	b.isScheduled = true
 	return !wasScheduled
 }
+
+// getFlushDelay returns the time for which written frames gather before they are sent.
+func (p *Publisher) getFlushDelay() time.Duration {
+	if p.active == nil {
+		return flushDelay
+	}
+	return max(flushDelay, p.active.sendInterval)
+}

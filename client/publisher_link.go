@@ -41,6 +41,8 @@ type linkState struct {
 	sender           sender
 	window           uplinkWindow
 	reportedStandbys []string
+	// sendInterval is the node's latest publish.SendInterval.
+	sendInterval time.Duration
 
 	roundTrip, minRoundTrip          time.Duration
 	pingedAt, videoPingedAt, heardAt time.Time
@@ -296,6 +298,8 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 	case publish.Credit:
 		link.sender.addCredit(message)
 		link.wake(publish.LaneVideo)
+	case publish.SendInterval:
+		link.sendInterval = message.Duration
 	case publish.Finish:
 		p.isFinishEchoed = p.isFinishEchoed || p.finish != nil && *p.finish == message
 	}

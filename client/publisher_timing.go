@@ -44,7 +44,7 @@ func (p *Publisher) releaseFrames(dueTime time.Duration) {
 		}
 	}
 	if needsFlush {
-		p.flushTimer.Reset(flushDelay)
+		p.flushTimer.Reset(p.getFlushDelay())
 	}
 	if !p.isAdvanceScheduled && intake.estimator.IsWaiting() {
 		p.isAdvanceScheduled = true

@@ -40,6 +40,8 @@ type connection struct {
 	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
 	answeredAt time.Time
 	credit     creditState
+	// sendInterval is the last publish.SendInterval that the host was sent. channel.mutex guards it.
+	sendInterval time.Duration
 	// advisor follows the uplink since the latest Start. channel.mutex guards it.
 	advisor *bitrate.Advisor
 	// backlogConfigs apply to the frames on a video lane. channel.mutex guards them.

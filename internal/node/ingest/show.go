@@ -203,6 +203,7 @@ func (s *show) tick() bool {
 	s.cutter.Tick(now)
 	s.grantCredit()
 	s.adviseBitrate()
+	s.adviseSendInterval()
 	if s.service.transcoders != nil {
 		s.superviseTranscoder()
 	}

@@ -86,6 +86,8 @@ type Service struct {
 	busyTime                  time.Duration
 	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
 	videoCutoff atomic.Uint64
+	// batchedShare has the bits of the machine's GetBatchedShare.
+	batchedShare atomic.Uint64
 	// isHandoverDue is true while the node is leaving. Every show reads it.
 	isHandoverDue atomic.Bool
 	background    *backgroundSender
@@ -253,6 +255,7 @@ func (s *Service) tick() {
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
 	s.ranges.limiter.SetLimit(rate.Limit(s.machine.GetRepairRate()))
 	s.videoCutoff.Store(math.Float64bits(float64(s.machine.GetCutoff())))
+	s.batchedShare.Store(math.Float64bits(float64(s.machine.GetBatchedShare())))
 }
 
 func (s *Service) handleFlush(writes []replication.Write) {

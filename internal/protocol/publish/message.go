@@ -58,6 +58,7 @@ const (
 	typeTargetBitrate
 	typeCreditRequest
 	typeCredit
+	typeSendInterval
 )
 
 // Message is one of the message types of this package, by value.

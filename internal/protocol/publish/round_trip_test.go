@@ -57,7 +57,7 @@ func drawMessages(t *rapid.T) []Message {
 		Config{Track: track, Codec: draw[media.Codec](t), Data: drawData(t, MaxConfigSize), Bitrate: drawSize(t, math.MaxInt32)},
 		frame, Fragment{Track: video, Number: draw[uint64](t), Size: len(data), Data: data}, acknowledgement, draw[Finish](t),
 		CreditRequest{Bytes: drawSize(t, math.MaxInt32)}, Credit{Bytes: drawSize(t, math.MaxInt32), RenditionCount: drawSize(t, media.MaxRenditions)},
-		TargetBitrate{Bitrate: drawSize(t, math.MaxInt32)},
+		TargetBitrate{Bitrate: drawSize(t, math.MaxInt32)}, SendInterval{Duration: time.Duration(drawSize(t, int(MaxSendInterval.Milliseconds()))) * time.Millisecond},
 	}
 }
 

@@ -150,6 +150,8 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 		return CreditRequest{Bytes: readSize(reader, math.MaxInt32)}
 	case typeCredit:
 		return readCredit(reader)
+	case typeSendInterval:
+		return readSendInterval(reader)
 	case typeFinish:
 		return Finish{EndShow: reader.ReadBool()}
 	}

@@ -71,6 +71,7 @@ type loadState struct {
 	shedder
 	// unstreamedShare is the share of the channels whose chunks the node has given up.
 	unstreamedShare float64
+	batchedShare    BatchedShare
 	repairPacer
 	// transferShare is the part of the largest transfer rate that lag permits, and spareRate the rate that the CPU does.
 	transferShare, spareRate float64
@@ -124,6 +125,7 @@ func (m *Machine) updateLoad() {
 	}
 	m.updateTransferRate(elapsed)
 	m.updateStreamingShare(elapsed)
+	m.updateBatchedShare(elapsed)
 	m.updateRepairRate(elapsed)
 }
 
