@@ -11,6 +11,9 @@ const (
 	// Control and Audio may always use a multiple of their demand, for repair and to catch up. It falls from maxHeadroom to
 	// minHeadroom as the queue grows to headroomDelay, so that a path with little more room than that does not overflow.
 	minHeadroom, maxHeadroom, headroomDelay = 1.07, 1.4, 150 * time.Millisecond
+	// minHeadroomRate is the least that they may use beyond their demand. The demand assumes that messages share datagrams,
+	// but on a narrow link each has its own, with headers and an acknowledgement.
+	minHeadroomRate = 3000
 	// averageTime is the time constant of the average of the rate, which the allocator spends.
 	averageTime = time.Second
 	// maxAverageRatio bounds the ratio of that average and a rate that the path has shown, so that it follows a steep change at once.
@@ -95,6 +98,11 @@ func (b *budget) observe(now time.Duration, feedback ratecontrol.Feedback, deman
 		b.heldUntil = now + maxBacklog
 	}
 	b.total.SetRequiredRate(demand.measureRequiredRate() / (1 - b.estimator.RandomLoss))
+	var packetInterval time.Duration
+	if b.needsPadding(demand) {
+		packetInterval = time.Duration(float64(packetSizes[0]) / b.getRate() * float64(time.Second))
+	}
+	b.total.SetPacketInterval(packetInterval)
 	b.total.Observe(now, path, urgency, demand.cutoff < bandBuckets, roundTrip)
 	// Bulk that is a small part of the traffic is not to blame for a short queue.
 	isBulkSaturated := path.BulkThroughput > path.Throughput/4
@@ -126,7 +134,8 @@ func (b *budget) advance(now, elapsed, roundTrip time.Duration, demand *allocato
 	} else if isBulkWaiting && !b.total.IsDraining() {
 		b.estimator.AdoptDelay(bulkDelay)
 	}
-	b.essentialFloor = min(b.findHeadroom(now)*demand.measureEssentialRate(), b.ceiling)
+	essentialRate := demand.measureEssentialRate()
+	b.essentialFloor = min(max(b.findHeadroom(now)*essentialRate, essentialRate+minHeadroomRate), b.ceiling)
 	weight := 1 - math.Exp(-elapsed.Seconds()/averageTime.Seconds())
 	share := min(b.total.Share(now), b.ceiling)
 	b.averageRate += weight * (share - b.averageRate)

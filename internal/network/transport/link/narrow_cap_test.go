@@ -51,6 +51,9 @@ func TestLinksBehindANarrowCapKeepAudioAndSettleOnOneCutoff(t *testing.T) {
 				}
 				assertAudioIsInTime(t, loads)
 				assert.LessOrEqual(t, stopCount, maxStopCount, "stops of renditions")
+				if mbps >= 0.3 {
+					assert.Less(t, summarize(loads, Audio, narrowCapSettledAt, narrowCapEnd).getPercentile(98), 400*ms, "the delay of audio that needs no repair")
+				}
 				if mbps >= 0.5 {
 					assert.Greater(t, summarize(loads, Video, narrowCapSettledAt, narrowCapEnd).rankMbps[0], 0.1, "the lowest rendition in Mbit/s")
 				}

@@ -60,6 +60,7 @@ type Controller struct {
 	queuedThroughput float64
 	isSearchLimited  bool
 	requiredRate     float64
+	packetInterval   time.Duration
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -90,6 +91,10 @@ func (c *Controller) HasDrainedRecently(now time.Duration) bool {
 func (c *Controller) RaiseShare(rate float64) {
 	c.rate, c.share = max(c.rate, rate), max(c.share, rate)
 }
+
+// SetPacketInterval sets the time between the packets of a link that fills its rate. It sees a queue that much later, so
+// its threshold is that much lower, down to a third of what its urgency adds. A narrow cap would otherwise overflow and lose audio.
+func (c *Controller) SetPacketInterval(interval time.Duration) { c.packetInterval = interval }
 
 // SetRequiredRate sets the rate that the traffic without a substitute needs.
 func (c *Controller) SetRequiredRate(rate float64) { c.requiredRate = rate }
@@ -122,7 +127,8 @@ func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, 
 		c.drainedAt = now
 	}
 	c.isSearchLimited = isSaturated && throughput < confirmedSearchRatio*c.queuedThroughput
-	switch threshold := minThreshold + time.Duration(urgency*float64(maxThreshold-minThreshold)); {
+	tolerance := time.Duration(urgency * float64(maxThreshold-minThreshold))
+	switch threshold := minThreshold + max(tolerance-c.packetInterval, tolerance/3); {
 	case !c.isDraining && c.congestion <= threshold && now-c.emptyAt < maxQueueTime:
 		if c.congestion > queuedDelay && isSaturated {
 			c.rate, c.share = min(c.rate, throughput*(1+maxOverload*(0.5+urgency))), min(c.rate, throughput)
