@@ -6,7 +6,7 @@
 1. Edges released chunks up to 1 s beyond the saved entries. A new origin assumed 428 ms, and only when a host resumed over 3.5 s ahead. The jump of a hold and a new session ignored the chunks. The last old picture then played beside the new audio.
 2. The players told copies apart by position. At 15 fps the cuts could stay up to 45 ms off the frames for good, so a part and its chunks disagreed.
 
-**How it arises with `release: saved`.** The testers could only show it with `immediate`. But a chunk is saved in the chunk log, independently of entries, so saved chunks also run ahead whenever entries are late and chunks are not. `TestReleasedPositionBelongsToOneFrame` stalls the origin's entries for up to 1.5 s before it crashes, and delays the election and the host by up to 6 s each. With the origin of 5237dcef, of 1,000 seeds:
+**How it arises with `release: saved`.** Those testers showed it only with `immediate`. The core tester, a model, later showed it with `saved` on real processes, for a new session whose audio lags by 300 ms: 2 of 2 runs, and 0 of 2 with the fix. A chunk is saved in the chunk log, independently of entries, so saved chunks also run ahead whenever entries are late and chunks are not. `TestReleasedPositionBelongsToOneFrame` stalls the origin's entries for up to 1.5 s before it crashes, and delays the election and the host by up to 6 s each. With the origin of 5237dcef, of 1,000 seeds:
 
 | New mapping inside released chunks | `saved` | `immediate` |
 |---|--:|--:|
