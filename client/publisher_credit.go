@@ -57,6 +57,20 @@ func (s *sender) selectBacklogFrame(frames *backlog) (*queuedFrame, uint64) {
 	return nil, 0
 }
 
+// appendBacklogAudio appends one audio frame of the backlog if there is credit for it.
+// One follows each fragment, since live video may fill the uplink for longer than maxBacklogAge.
+func (s *sender) appendBacklogAudio(buffer []byte, frames *backlog) []byte {
+	if s.creditBytes > 0 && !s.isInOrder {
+		for frame, number := range s.listBacklog(frames) {
+			if frame.Track.IsVideo() {
+				break
+			}
+			return s.startBacklogFrame(buffer, frame, number)
+		}
+	}
+	return buffer
+}
+
 // startBacklogFrame appends the header of frame, or all of an audio frame.
 func (s *sender) startBacklogFrame(buffer []byte, frame *queuedFrame, number uint64) []byte {
 	if frame.sentInStream = s.stream; frame.Track.IsVideo() {

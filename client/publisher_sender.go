@@ -160,6 +160,7 @@ func (s *sender) appendVideoLane(buffer []byte, frames *backlog, now time.Durati
 			fragment.Data = partial.Data[:min(len(partial.Data), publish.MaxFragmentSize, max(limit, minVideoWindow/2))]
 			buffer = publish.Append(buffer, fragment)
 			partial.Data, partial.Offset = partial.Data[len(fragment.Data):], partial.Offset+len(fragment.Data)
+			buffer = s.appendBacklogAudio(buffer, frames)
 		} else if frame, number := s.selectBacklogFrame(frames); frame != nil {
 			buffer = s.startBacklogFrame(buffer, frame, number)
 		} else {

@@ -217,3 +217,17 @@ func TestOriginGetsEveryFrameOnceAndNoBacklogBeyondItsCredit(t *testing.T) {
 		require.LessOrEqual(t, received.backlogBytes, grantedBytes+grantCount*publish.GetBacklogCost(maxFrameSize))
 	})
 }
+
+func TestAudioBacklogIsSentWhileLiveVideoFillsTheUplink(t *testing.T) {
+	const frameCount, now = 21, 10 * time.Second
+	video := VideoTrack(0)
+	frames, lanes := fillBacklog(frameCount, video, TrackAudio), newSender(1, currentRoute)
+	lanes.start(frames, now)
+	lanes.addCredit(publish.Credit{Bytes: 1 << 20, RenditionCount: media.MaxRenditions})
+	for number := range uint64(frameCount - 1) {
+		frames.add(queuedFrame{HostFrame: HostFrame{Track: video, Data: make([]byte, 1000)}, writtenAt: now})
+		lanes.takeControlLane(frames, nil)
+		sent := decodeSentFrames(lanes.appendVideoLane(nil, frames, now, 1000))
+		require.Equal(t, []sentFrame{{video, frameCount - 1 + number}, {TrackAudio, number}}, sent)
+	}
+}

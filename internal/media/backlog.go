@@ -23,6 +23,9 @@ const (
 	// TrackVideoBacklog holds backlog records with video of any renditions. The slate itself is never saved.
 	TrackVideoBacklog = TrackSlate
 
+	// FullBacklogRecordBytes is the size of most backlog records with video. One of a high bitrate is larger.
+	FullBacklogRecordBytes = 1 << 20
+
 	// BacklogReach bounds the time from the capture of a frame in a backlog record until its entry is written.
 	BacklogReach = 6 * time.Minute
 

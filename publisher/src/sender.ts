@@ -150,6 +150,8 @@ export class Sender {
         const { track } = cursors.queue;
         writer.write({ type: "fragment", track, number, size: data.length, offset, data: data.subarray(offset, end) });
         cursors.partial = end < data.length ? { ...cursors.partial, offset: end } : undefined;
+        // Live video may fill the uplink until the backlog expires, so one of its audio frames follows each fragment.
+        if (this.creditBytes > 0 && this.listBacklog().next().value?.[1] === this.audio) this.startBacklogFrame(writer);
       } else if (!this.startBacklogFrame(writer)) {
         return;
       }

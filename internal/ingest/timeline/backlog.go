@@ -10,7 +10,7 @@ import (
 const (
 	// A backlog record is full once it has fullRecordBytes and spans fullRecordDuration of one track.
 	// Each entry can have one, so a backlog drains at five times real time or more.
-	fullRecordBytes    = 1 << 20
+	fullRecordBytes    = media.FullBacklogRecordBytes
 	fullRecordDuration = 5 * targetPartDuration
 	// maxRecordRuns limits what a backlog record adds to its entry.
 	maxRecordRuns = 16

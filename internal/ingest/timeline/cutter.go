@@ -150,6 +150,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 	if c.session.firstUnacknowledged = start.FirstUnacknowledged; c.last == nil && start.IsResumed() {
 		c.resumedAt = now
 	}
+	c.session.audioBacklog.isAwaited = true
 	c.repeatAcknowledgements(start)
 }
 

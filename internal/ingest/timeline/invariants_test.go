@@ -175,7 +175,7 @@ func (c *frameChecker) checkPart(record *media.IndexRecord, state *media.OriginS
 	if track.Track == media.TrackAudio {
 		key.Track, payload = media.TrackIndex, record.Audio
 	}
-	if c.failUnless(len(payload) > 0 || !track.Present, entry, "present part is not saved"); len(payload) == 0 {
+	if c.failUnless(len(payload) > 0 || !track.Present || c.allowsEmptyParts, entry, "present part is not saved"); len(payload) == 0 {
 		return
 	}
 	c.failUnless(!entry.Hold, entry, "hold entry has a part")

@@ -22,6 +22,8 @@ const (
 	// maxHeldFrames limits a session's frames that are not encoded, to what the parts of one track can name.
 	maxHeldFrames = maxFramesPerPart * int(resendWindow/targetPartDuration)
 	maxHeldBytes  = 96 << 20
+	// maxIncompleteBytes limits the data of a session's video parts that wait for further frames.
+	maxIncompleteBytes = maxHeldBytes / 3
 )
 
 // checkOrder checks what a host of protocol version 2 promises about a track's next live frame.

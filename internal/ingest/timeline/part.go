@@ -103,12 +103,35 @@ func (c *Cutter) abandonStalledParts(now time.Time) {
 			stalled = append(stalled, part)
 		}
 	}
-	slices.SortFunc(stalled, func(a, b *videoPart) int {
-		return cmp.Or(cmp.Compare(a.slot.index, b.slot.index), cmp.Compare(a.slot.track, b.slot.track))
-	})
+	slices.SortFunc(stalled, compareParts)
 	for _, part := range stalled {
 		c.abandonPart(part)
 	}
+}
+
+// limitIncompleteParts moves the frames of the oldest incomplete parts into the backlog while the session holds more than
+// maxIncompleteBytes. A host on a slow uplink skips to a keyframe inside a part, and may never send the rest.
+func (c *Cutter) limitIncompleteParts() {
+	hasExcess := func() bool { return c.session.heldBytes-c.backlog.queuedBytes > maxIncompleteBytes }
+	if !hasExcess() {
+		return
+	}
+	var started []*videoPart
+	for _, ranges := range c.session.unsaved {
+		// The newest frame's part is the one that the host is sending.
+		if part := ranges[0].part; part != nil && part.end() < part.input.nextData &&
+			slices.ContainsFunc(part.frames, func(source *frame) bool { return source != nil && source.Data != nil }) {
+			started = append(started, part)
+		}
+	}
+	slices.SortFunc(started, compareParts)
+	for ; len(started) > 0 && hasExcess(); started = started[1:] {
+		c.abandonPart(started[0])
+	}
+}
+
+func compareParts(a, b *videoPart) int {
+	return cmp.Or(cmp.Compare(a.slot.index, b.slot.index), cmp.Compare(a.slot.track, b.slot.track))
 }
 
 // abandonPart leaves the slot of part empty, and makes its frames late.

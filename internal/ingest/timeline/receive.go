@@ -45,6 +45,7 @@ func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	}
 	if header.Number > input.nextHeader {
 		input.nextData = max(input.nextData, header.Number)
+		session.audioBacklog.noteSkip(header.Track, now)
 	}
 	input.nextHeader, input.latest = header.Number+1, header
 	added, err := c.registerFrame(input, header, input.format, now)
@@ -70,6 +71,7 @@ func (c *Cutter) AddBacklogFrame(header publish.Frame, config media.TrackConfig,
 	} else if input.backlogFormat, err = reuseFormat(config, input.backlogFormat); err != nil {
 		return err
 	}
+	c.session.audioBacklog.noteBacklogFrame(header.Track, now)
 	added, err := c.registerFrame(input, header, input.backlogFormat, now)
 	if added == nil {
 		return err
@@ -137,6 +139,7 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 	} else if c.streamFrames(input); held.part != nil {
 		c.saveIfComplete(held.part)
 	}
+	c.limitIncompleteParts()
 	return nil
 }
 

@@ -64,6 +64,7 @@ type session struct {
 	limiter     bitrateLimiter
 	// heldBytes is the data of the held frames, and backlogBytes that of the late frames that are not saved.
 	heldBytes, backlogBytes int
+	audioBacklog            audioBacklogDetector
 	// unsaved has the ranges that wait for a save notice.
 	unsaved   map[slot][]*frameRange
 	expiredAt time.Time

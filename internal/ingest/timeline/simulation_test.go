@@ -147,6 +147,8 @@ type simulation struct {
 	// lostSlot takes no content.
 	lostSlot   media.PartKey
 	sendsPings bool
+	// allowsEmptyParts accepts a present part whose frames are in backlog records instead.
+	allowsEmptyParts bool
 	// omitsChecksums makes the host one of an earlier release.
 	omitsChecksums bool
 	// declarationWindow is how early in a session a track must start to be declared with it.

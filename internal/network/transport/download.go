@@ -26,17 +26,24 @@ func Download[Request, Response any](ctx context.Context, t *Transport, peer, me
 	return exchangeJSON[Response](peer, method, request, func(body []byte) ([]byte, error) {
 		handlerCtx, cancel := context.WithTimeout(ctx, handlerTimeout)
 		defer cancel()
-		result := t.sendCall(handlerCtx, peer, method, body, Control, true)
-		if result.err != nil || !result.isStored {
-			return result.body, result.err
-		}
-		fields := wire.NewReader(result.body)
-		return t.readChunks(ctx, peer, fields.ReadUvarint(), fields.ReadUvarint())
+		return t.readChunks(ctx, peer, t.sendCall(handlerCtx, peer, method, body, Control, true), func() {})
 	})
 }
 
-func (t *Transport) readChunks(ctx context.Context, peer string, id, size uint64) (body []byte, err error) {
+// DownloadBytes is Download for raw payloads. It calls onProgress before it reads each chunk of a large response.
+func DownloadBytes(ctx context.Context, t *Transport, peer, method string, request []byte, onProgress func()) ([]byte, error) {
+	return t.readChunks(ctx, peer, t.sendCall(ctx, peer, method, request, Bulk, true), onProgress)
+}
+
+// readChunks returns the response that result has or names.
+func (t *Transport) readChunks(ctx context.Context, peer string, result callResult, onProgress func()) (body []byte, err error) {
+	if result.err != nil || !result.isStored {
+		return result.body, result.err
+	}
+	fields := wire.NewReader(result.body)
+	id, size := fields.ReadUvarint(), fields.ReadUvarint()
 	for chunkBytes := uint64(minChunkBytes); uint64(len(body)) < size; {
+		onProgress()
 		startedAt := time.Now()
 		chunkCtx, cancel := context.WithTimeout(ctx, chunkTimeout)
 		chunk, err := CallBytes(chunkCtx, t, peer, methodReadChunk, encodeFields(id, uint64(len(body)), chunkBytes))

@@ -12,6 +12,8 @@ import (
 const (
 	// maxUnsavedBacklogBytes of a host's late frames may be unsaved before it gets no further credit.
 	maxUnsavedBacklogBytes = 4 << 20
+	// audioCreditBytes are granted in each tick while video gets no credit. That is about four times the cost of live audio.
+	audioCreditBytes = 28 << 10
 	// maxRequestedBytes bounds the credit that a host can have outstanding.
 	maxRequestedBytes = 16 << 20
 	// legacyRequestBytes is the credit that is requested at once for a host of protocol version 1.
@@ -55,6 +57,9 @@ func (s *show) grantCredit() {
 	}
 	state := &s.host.credit
 	credit := publish.Credit{Bytes: s.takeCredit(state.requestedBytes), RenditionCount: s.origin.CountLiveRenditions()}
+	if credit.Bytes == 0 && state.requestedBytes > 0 && s.cutter.AwaitsAudioBacklog() {
+		credit.Bytes = s.origin.TakeAudioBacklogCredit(min(state.requestedBytes, audioCreditBytes))
+	}
 	if credit.Bytes > 0 || state.lastCredit == nil || credit.RenditionCount != state.lastCredit.RenditionCount {
 		state.requestedBytes, state.lastCredit = state.requestedBytes-credit.Bytes, new(credit)
 		s.host.send(credit, 0)

@@ -1,11 +1,15 @@
 package ingest
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
@@ -57,6 +61,40 @@ func TestLiveAudioIsSavedBeforeTheBacklogOfAnOutage(t *testing.T) {
 	}
 	require.Greater(t, backlogCount, 100)
 	require.NotZero(t, firstLiveIndex)
+}
+
+func TestAudioBacklogIsSavedWhileEveryDiskRefusesVideo(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Testing.FaultInjection = true })
+	uplink := emulator.NewLastMile(emulator.Profile{})
+	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	f.waitForParts(3)
+	setDiskFaults := func(body string) {
+		for _, name := range replicaNames {
+			response := httptest.NewRecorder()
+			f.cluster.Node(name).Admin.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/debug/faults/disk", strings.NewReader(body)))
+			require.Equal(t, http.StatusNoContent, response.Code)
+		}
+	}
+	setDiskFaults(`{"full": true}`)
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	publisher := started.publisher.Load()
+	publisher.Reconnect()
+	time.Sleep(3 * time.Second)
+	outageEnd := publisher.Stats().WrittenFrames[media.TrackAudio]
+	uplink.SetProfile(emulator.Profile{})
+	f.waitUntil(func() bool {
+		started.mutex.Lock()
+		defer started.mutex.Unlock()
+		savedCount := uint64(0)
+		for _, saved := range started.acknowledgements {
+			if saved.Track == media.TrackAudio && saved.Saved && saved.FirstFrame < outageEnd {
+				savedCount += min(uint64(saved.FrameCount), outageEnd-saved.FirstFrame)
+			}
+		}
+		return savedCount >= outageEnd
+	})
+	setDiskFaults(`{}`)
+	f.finishHost(started)
 }
 
 func TestHostOfVersion1WaitsForCreditOnlyWithItsBacklog(t *testing.T) {

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -44,13 +46,18 @@ func newBackgroundSender(service *Service) *backgroundSender {
 func (b *backgroundSender) enqueue(to string, message replication.Message) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.queues[to]) < maxBackgroundMessages {
-		b.queues[to] = append(b.queues[to], backgroundMessage{message, message.GetDeadline(b.service.env.Transport.Now())})
+	queue := b.queues[to]
+	position := len(queue)
+	if message.HasAudioBacklog() {
+		position = sort.Search(position, func(index int) bool { return !queue[index].HasAudioBacklog() })
+	}
+	if position < maxBackgroundMessages {
+		b.queues[to] = slices.Insert(queue, position, backgroundMessage{message, message.GetDeadline(b.service.env.Transport.Now())})
 	}
 	notify(b.wake)
 }
 
-// takeMessages removes the first message for each peer whose link has room.
+// takeMessages removes the first message for each peer whose link has room. Audio does not wait for that.
 func (b *backgroundSender) takeMessages() map[string]backgroundMessage {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -59,7 +66,7 @@ func (b *backgroundSender) takeMessages() map[string]backgroundMessage {
 		for len(queue) > 0 && links.Now().After(queue[0].deadline) {
 			queue = queue[1:]
 		}
-		if len(queue) > 0 && links.Peer(to).QueuedBulkBytes < maxQueuedBulkBytes+b.service.ranges.getQueueAllowance(to) {
+		if len(queue) > 0 && (queue[0].HasAudioBacklog() || links.Peer(to).QueuedBulkBytes < maxQueuedBulkBytes+b.service.ranges.getQueueAllowance(to)) {
 			taken[to], queue = queue[0], queue[1:]
 		}
 		if b.queues[to] = queue; len(queue) == 0 {

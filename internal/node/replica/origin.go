@@ -186,9 +186,18 @@ func (o *Origin) CountLiveRenditions() int {
 // TakeBacklogCredit returns how many of the requestedBytes of its backlog the host may send now. It never
 // blocks, so on a busy node a later call returns the grant. Calls must not be concurrent.
 func (o *Origin) TakeBacklogCredit(requestedBytes int) (grantedBytes int) {
+	return o.takeCredit(requestedBytes, (*replication.Machine).TakeBacklogCredit)
+}
+
+// TakeAudioBacklogCredit is TakeBacklogCredit for a host that will spend the credit on audio.
+func (o *Origin) TakeAudioBacklogCredit(requestedBytes int) (grantedBytes int) {
+	return o.takeCredit(requestedBytes, (*replication.Machine).TakeAudioBacklogCredit)
+}
+
+func (o *Origin) takeCredit(requestedBytes int, take func(*replication.Machine, replication.StreamID, int) int) (grantedBytes int) {
 	o.submit(func(s *Service) {
 		if missingBytes := requestedBytes - int(o.backlogCreditBytes.Load()); missingBytes > 0 {
-			o.backlogCreditBytes.Add(int64(s.machine.TakeBacklogCredit(o.stream, missingBytes)))
+			o.backlogCreditBytes.Add(int64(take(s.machine, o.stream, missingBytes)))
 		}
 	})
 	grantedBytes = min(int(o.backlogCreditBytes.Load()), requestedBytes)

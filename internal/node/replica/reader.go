@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// readTimeout is how long a slot is asked for, within the 10 s that a read may take.
+	// readTimeout is how long a slot is asked for, within the 10 s that a read may take. For a
+	// backlog record, which can have megabytes, it limits the time without progress.
 	readTimeout = 9 * time.Second
 	// rangeTimeout is how long a scan waits for the replicas' ranges.
 	rangeTimeout      = 3 * time.Second
@@ -29,6 +30,8 @@ const (
 	refreshTimeout = time.Second
 	// hedgeDelay is how long the nearest replica has before the others are asked.
 	hedgeDelay = 400 * time.Millisecond
+	// stalledHedgeDelay replaces it after each sign of progress in the download of a backlog record.
+	stalledHedgeDelay = readTimeout / 2
 	// confirmationDelay is how long the other replicas have to confirm a provisional answer.
 	confirmationDelay = hedgeDelay
 	// captureTimeSlack covers entries that were created before their stated capture time.
@@ -123,9 +126,14 @@ func (r *Reader) ReadPart(ctx context.Context, key media.PartKey) ([]byte, error
 
 // readSlots returns the payloads of 1 to count consecutive slots from key on.
 func (r *Reader) readSlots(ctx context.Context, key media.PartKey, count uint64) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := append(binary.AppendUvarint(key.AppendTo(nil), count), extendedReadMarker)
+	timeout := time.AfterFunc(readTimeout, cancel)
+	defer timeout.Stop()
+	request := readRequest{body: append(binary.AppendUvarint(key.AppendTo(nil), count), extendedReadMarker)}
+	if _, slot := replication.SplitKey(key); slot.IsBacklog() {
+		request.onProgress = func() { timeout.Reset(readTimeout) }
+	}
 	for {
 		var payloads [][]byte
 		set, err := r.findReplicaSet(ctx, key)
@@ -170,8 +178,20 @@ type readAnswer struct {
 	payloads [][]byte
 }
 
-func (r *Reader) askReplica(ctx context.Context, name string, request []byte) readAnswer {
-	response, err := transport.CallBytes(ctx, r.env.Transport, name, readMethod, request)
+// readRequest is a request of readMethod. With onProgress, a large response is downloaded in chunks.
+type readRequest struct {
+	body       []byte
+	onProgress func()
+}
+
+func (r *Reader) askReplica(ctx context.Context, name string, request readRequest) readAnswer {
+	var response []byte
+	var err error
+	if request.onProgress != nil {
+		response, err = transport.DownloadBytes(ctx, r.env.Transport, name, readMethod, request.body, request.onProgress)
+	} else {
+		response, err = transport.CallBytes(ctx, r.env.Transport, name, readMethod, request.body)
+	}
 	reader := wire.NewReader(response)
 	answer := readAnswer{state: replication.SlotState(reader.ReadUint8()), version: reader.ReadUvarint()}
 	for reader.Len() > 0 {
@@ -184,10 +204,17 @@ func (r *Reader) askReplica(ctx context.Context, name string, request []byte) re
 }
 
 // askReplicas asks the nearest replica, and the others if it is slow or lacks the slot.
-func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, request []byte) ([][]byte, error) {
+func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, request readRequest) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	holders := r.listHolders(set)
+	holders, firstHedge := r.listHolders(set), time.NewTimer(hedgeDelay)
+	defer firstHedge.Stop()
+	if onProgress := request.onProgress; onProgress != nil {
+		request.onProgress = func() {
+			onProgress()
+			firstHedge.Reset(stalledHedgeDelay)
+		}
+	}
 	answers, askedCount := make(chan readAnswer, len(holders)), 0
 	askUpTo := func(count int) {
 		for ; askedCount < count; askedCount++ {
@@ -195,7 +222,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 		}
 	}
 	askUpTo(min(1, len(holders)))
-	hedge := time.After(hedgeDelay)
+	hedge := firstHedge.C
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	expiredCounts, isRemoved := map[uint64]int{}, false
 	var unsaved, provisional [][]byte

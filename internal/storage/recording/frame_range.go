@@ -113,6 +113,14 @@ type frameRange struct {
 	key frameKey
 }
 
+// EstimateSize implements source.LargeRequest.
+func (r *frameRange) EstimateSize() int {
+	if r.IsBacklog {
+		return media.FullBacklogRecordBytes
+	}
+	return 0
+}
+
 // findStart returns the capture time of the first frame, which for a part is that of any track of its entry. A range thus ends with a whole entry.
 func (r *frameRange) findStart() time.Time {
 	start := r.GetStartTime()

@@ -4,7 +4,8 @@ import "slices"
 
 const (
 	// backlogLimit is the number of unsaved slots, 5 minutes of three renditions,
-	// at which the top rendition is refused. Each lower rendition has half as much again.
+	// at which the top rendition and backlog records with video are refused.
+	// Each lower rendition has half as much again.
 	backlogLimit = 4500
 	// maxDeferredBytes bounds the deferred parts of a node.
 	maxDeferredBytes = 256 << 20
@@ -19,7 +20,7 @@ func (s *stream) appendMedia(record Record) bool {
 	if record.Index+liveMediaWindow < origin.nextIndex || record.IsBacklog() {
 		record.Rank = RankBackground
 	}
-	hasRoom := !record.Track.IsVideo() || len(s.log.pending) < backlogLimit+record.Track.Rendition()*backlogLimit/2
+	hasRoom := !record.HasVideo() || len(s.log.pending) < backlogLimit+max(record.Track.Rendition(), 0)*backlogLimit/2
 	if hasRoom && s.proposeMedia(record) {
 		return true
 	}
@@ -61,11 +62,11 @@ func (s *stream) proposeMedia(record Record) bool {
 // retryDeferred proposes deferred parts as far as the node's transfer rate allows.
 func (s *stream) retryDeferred() {
 	m, origin := s.machine, s.origin
-	if m.node.DiskBehind || m.node.DiskFull {
+	if m.node.DiskBehind {
 		return
 	}
 	origin.deferred = slices.DeleteFunc(origin.deferred, func(record Record) bool {
-		if m.transferCredit <= 0 || !s.proposeMedia(record) {
+		if m.transferCredit <= 0 || m.node.DiskFull && record.HasVideo() || !s.proposeMedia(record) {
 			return false
 		}
 		m.transferCredit -= weighPart(record.Size)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -32,6 +33,7 @@ func (s *stream) sweepPending() {
 		return pending.flushed && !pending.Saved && !pending.isUndetermined &&
 			(pending.retryAt <= s.machine.now || s.ambiguous || pending.IsEntry() && !s.isProposal(pending))
 	})
+	var overdue []Slot
 	// Each entry that proves to be saved gives the term of the one before it.
 	for _, slot := range slices.Backward(slots) {
 		pending := s.log.pending[slot]
@@ -46,10 +48,21 @@ func (s *stream) sweepPending() {
 			term == 0 && s.isLost(Slot{Index: slot.Index}):
 			delete(s.log.pending, slot)
 		case term != 0 && !s.ambiguous:
-			s.overdue = append(s.overdue, slot)
+			overdue = append(overdue, slot)
 		}
 	}
-	slices.Reverse(s.overdue)
+	for _, slot := range slices.Backward(overdue) {
+		s.queueOverdue(slot)
+	}
+}
+
+// queueOverdue appends slot to s.overdue, where audio precedes video.
+func (s *stream) queueOverdue(slot Slot) {
+	position := len(s.overdue)
+	if slot.IsAudioBacklog() {
+		position = sort.Search(position, func(index int) bool { return !s.overdue[index].IsAudioBacklog() })
+	}
+	s.overdue = slices.Insert(s.overdue, position, slot)
 }
 
 // sendBacklog makes the next attempt for overdue slots, as far as the transfer windows allow.
@@ -60,14 +73,25 @@ func (s *stream) sendBacklog() {
 		if pending == nil || pending.Saved || !pending.flushed || pending.retryAt > now {
 			continue
 		}
-		target := s.selectBacklogPeer(pending)
-		if target == nil || len(target.backlog) >= target.getTransferWindow() || s.origin != nil && !target.hasTransferCredit() {
+		target, key := s.selectBacklogPeer(pending), s.id.Key(pending.Slot)
+		if target == nil {
+			return
+		} else if _, isInTransit := target.backlog[key]; isInTransit && target.clock.getTime(now) < now {
+			// The next sweep tries the other follower.
+			pending.attemptCount++
+			continue
+		}
+		window := target.getTransferWindow()
+		if pending.IsAudioBacklog() {
+			window += transferWindow
+		}
+		if len(target.backlog) >= window || s.origin != nil && !target.hasTransferCredit() {
 			return
 		}
 		pending.attemptCount++
 		target.transferCredit -= weighPart(pending.Size)
-		pending.transferPeer, pending.retryAt = target, now+transferTimeout+target.RoundTrip
-		target.backlog[s.id.Key(pending.Slot)] = pending.retryAt
+		pending.retryAt = now + transferTimeout + target.RoundTrip
+		target.backlog[key] = pending.retryAt
 		switch {
 		case s.origin == nil:
 			s.send(target, Message{kind: typeOffer, Priority: PriorityBackground, slot: pending.Slot})
@@ -127,7 +151,7 @@ func (s *stream) inspect(slot Slot, appended *Record) bool {
 func (s *stream) sweepInspections() {
 	for _, slot := range slices.SortedFunc(maps.Keys(s.origin.inspections), compareSlots) {
 		switch state := s.origin.inspections[slot]; {
-		case s.machine.now < state.sentAt+transferTimeout:
+		case s.getTransferTime() < state.sentAt+transferTimeout:
 			s.finishInspection(slot, state)
 		case state.appended != nil && slot.Index >= s.log.floor:
 			s.inspect(slot, nil)

@@ -43,8 +43,6 @@ type pendingRecord struct {
 	// writtenAt and retryAt time the first and the next attempt to get the slot saved.
 	writtenAt, retryAt time.Duration
 	attemptCount       int
-	// transferPeer is the peer whose window the current attempt occupies.
-	transferPeer *peer
 	// urgentPeers has the peers that were sent this entry at PriorityEntry.
 	urgentPeers [MaxReplicas - 1]*peer
 }

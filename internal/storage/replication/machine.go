@@ -133,8 +133,9 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 	m.timersDueAt = now + timerInterval
 	m.updateLoad()
-	isOverdue := func(_ media.PartKey, deadline time.Duration) bool { return deadline <= now }
 	for _, other := range m.peers {
+		transferTime := other.clock.getTime(now)
+		isOverdue := func(_ media.PartKey, deadline time.Duration) bool { return deadline <= transferTime }
 		maps.DeleteFunc(other.backlog, isOverdue)
 		maps.DeleteFunc(other.fetches, isOverdue)
 	}

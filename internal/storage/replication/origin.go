@@ -139,7 +139,7 @@ func (s *stream) sendProposal(pending *pendingRecord) {
 	}
 	if pending.Rank == RankBackground || pending.Index+liveMediaWindow < origin.nextIndex || pending.IsBacklog() {
 		pending.retryAt = now
-		s.overdue = append(s.overdue, pending.Slot)
+		s.queueOverdue(pending.Slot)
 		return
 	}
 	if origin.videoLateSince == 0 {

@@ -39,6 +39,9 @@ func (m *Message) GetDeadline(now time.Time) time.Time {
 // NeedsPayload reports whether m must be completed from the store. See Effects.Send.
 func (m *Message) NeedsPayload() bool { return len(m.Records) == 1 && m.Records[0].Payload == nil }
 
+// HasAudioBacklog reports whether the only record of m has late audio, which precedes other background messages.
+func (m *Message) HasAudioBacklog() bool { return len(m.Records) == 1 && m.Records[0].IsAudioBacklog() }
+
 // GetWeight returns the number of parts of Machine.GetTransferRate that the payload of m takes.
 func (m *Message) GetWeight() float64 { return weighPart(m.Records[0].Size) }
 
@@ -56,7 +59,7 @@ func (m *Message) Complete(stored Record) bool {
 
 // Encode returns m as a link message of its own.
 func (m *Message) Encode(deadline time.Time) link.Message {
-	encoded := link.Message{Kind: LinkKind, Class: priorityClasses[m.Priority].class, Deadline: deadline}
+	encoded := link.Message{Kind: LinkKind, Class: priorityClasses[m.Priority].class, Deadline: deadline, IsUrgent: m.HasAudioBacklog()}
 	encoded.Header, encoded.Payload = m.AppendTo(append(make([]byte, 0, 128), wireVersion))
 	if m.Priority == PriorityVideo || m.Priority == PriorityRedundantEntry {
 		encoded.ShedRank, encoded.ShedKey = m.Records[0].Rank, getShedKey(m.Stream.Channel)
@@ -128,6 +131,6 @@ func Decode(header, payload []byte, receive func(Message)) error {
 func DescribeLink(status *link.Status) PeerState {
 	return PeerState{
 		Silent: status.Silent, Congested: status.Congested, AudioOnly: status.Cutoff < link.NewPriority(link.Video, 1, 0),
-		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag,
+		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag, TransferAge: status.BulkTransferAge,
 	}
 }

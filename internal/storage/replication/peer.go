@@ -29,6 +29,8 @@ type PeerState struct {
 	RoundTrip, MinRoundTrip, NominalRoundTrip time.Duration
 	// Lag is how late the peer's event loop runs.
 	Lag time.Duration
+	// TransferAge is how long the oldest incomplete background message to or from the peer has been in transit.
+	TransferAge time.Duration
 }
 
 type peer struct {
@@ -43,9 +45,10 @@ type peer struct {
 	// transferRate is the peer's last reported Machine.GetTransferRate, or 0 if it reports none.
 	// transferCredit is the number of background parts that it may be sent or asked for in this tick.
 	transferRate, transferCredit float64
-	// backlog and fetches have the deadline of each background transfer.
+	// backlog and fetches have the deadline of each background transfer, by clock.
 	backlog, fetches map[media.PartKey]time.Duration
 	ranges           rangeWindow
+	clock            transferClock
 }
 
 // isImpaired reports whether saves through the peer take longer than usual.
@@ -99,6 +102,7 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 			}
 		}
 	}
+	target.clock.update(m.now, &state)
 	if target.PeerState = state; target.isImpaired() {
 		target.impairedAt = m.now
 	}

@@ -72,7 +72,7 @@ func (w *rangeWindow) hasRoom() bool {
 func (w *rangeWindow) update(now, elapsed, latency time.Duration) {
 	w.latency = latency
 	w.throughput.update(elapsed)
-	w.fetches = slices.DeleteFunc(w.fetches, func(fetch *rangeFetch) bool { return fetch.deadline <= now })
+	w.fetches = slices.DeleteFunc(w.fetches, func(fetch *rangeFetch) bool { return fetch.deadline <= fetch.source.clock.getTime(now) })
 }
 
 // fetchRanges requests ranges from each supplier, as far as its window and the node's repair rate allow.
@@ -102,7 +102,10 @@ func (s *stream) fetchRange(round *repairRound, supplier *peer) bool {
 	for fetch.cost < limit {
 		count := len(fetch.slots)
 		if supplier == round.source && len(round.omitted) > 0 {
-			fetch.slots, round.omitted = append(fetch.slots, round.omitted[0]), round.omitted[1:]
+			if !s.log.isSaved(round.omitted[0]) {
+				fetch.slots = append(fetch.slots, round.omitted[0])
+			}
+			round.omitted = round.omitted[1:]
 		} else if round.isExamined() {
 			break
 		} else {
@@ -126,12 +129,13 @@ func (s *stream) fetchRange(round *repairRound, supplier *peer) bool {
 func (s *stream) expireRanges(round *repairRound) bool {
 	for _, fetch := range slices.Clone(round.ranges) {
 		switch isOverdue := s.machine.now >= fetch.deadline; {
-		case isOverdue && (fetch.isAnswered || fetch.source == round.source):
+		case isOverdue && fetch.isAnswered, fetch.source == round.source && s.isRoundOverdue(round, fetch.deadline):
 			return false
-		case isOverdue, fetch.source.Silent && !fetch.isAnswered:
+		case fetch.source != round.source && (isOverdue || fetch.source.Silent && !fetch.isAnswered):
 			round.omitted = append(round.omitted, fetch.slots...)
 			round.removeSupplier(fetch.source)
-			fetch.remove()
+			// The fetch stays in the supplier's window, so that an answer that is in transit is stored.
+			round.ranges, fetch.round = slices.DeleteFunc(round.ranges, func(other *rangeFetch) bool { return other == fetch }), &repairRound{}
 		}
 	}
 	return true

@@ -39,6 +39,12 @@ func (s Slot) IsEntry() bool { return s.Track == media.TrackIndex }
 // IsBacklog reports whether s holds frames that are only for the recording.
 func (s Slot) IsBacklog() bool { return !s.IsEntry() && !s.Track.IsVideo() }
 
+// HasVideo reports whether s holds a video part or a backlog record with video.
+func (s Slot) HasVideo() bool { return s.Track.IsVideo() || s.Track == media.TrackVideoBacklog }
+
+// IsAudioBacklog reports whether s holds late audio.
+func (s Slot) IsAudioBacklog() bool { return s.Track == media.TrackAudioBacklog }
+
 func compareSlots(a, b Slot) int {
 	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Track, b.Track))
 }

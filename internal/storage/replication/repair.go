@@ -38,6 +38,8 @@ type repairState struct {
 	offerAt time.Duration
 	// copiedOffers has the nonce of each typeBacklogOffer whose records this replica has copied.
 	copiedOffers []uint64
+	// extensions has the further time that a round waits for each slow source. See isRoundOverdue.
+	extensions map[*peer]time.Duration
 }
 
 // repairRound copies from one source.
@@ -60,6 +62,8 @@ type repairRound struct {
 	tentative     []Slot
 	// fetching has the slots that are requested singly, until they are flushed: true until the copy arrives.
 	fetching map[Slot]bool
+	// hasProgress reports that one of them has been flushed since repeatFetches.
+	hasProgress bool
 	rangeRound
 }
 
@@ -131,8 +135,8 @@ func (s *stream) scheduleRepair(delay time.Duration) {
 func (s *stream) tickRepair() {
 	state, now := &s.repair, s.machine.now
 	if round := state.round; round != nil {
-		if round.source.Silent || now >= round.deadline || !s.expireRanges(round) {
-			s.abortRound()
+		if round.source.Silent || s.isRoundOverdue(round, round.deadline) && !s.repeatFetches(round) || !s.expireRanges(round) {
+			s.abortOverdueRound()
 		} else if round.listed {
 			s.fetchMissing()
 		}
@@ -279,6 +283,7 @@ func (s *stream) fetchMissing() {
 		s.send(round.source, Message{kind: typeFetch, Priority: PriorityBackground, nonce: round.nonce, slots: slots})
 	}
 	if len(round.fetching)+len(round.singles)+len(round.tentative) == 0 && round.isCopied() {
+		delete(s.repair.extensions, round.source)
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
 			if round.isSourceRepaired && s.ambiguous {
@@ -412,6 +417,6 @@ func (s *stream) finishFetch(slot Slot) {
 	round := s.repair.round
 	delete(round.fetching, slot)
 	delete(round.source.fetches, s.id.Key(slot))
-	round.deadline = s.machine.now + transferTimeout + round.source.RoundTrip
+	round.hasProgress, round.deadline = true, s.machine.now+transferTimeout+round.source.RoundTrip
 	s.fetchMissing()
 }

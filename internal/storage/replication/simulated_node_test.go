@@ -9,9 +9,13 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
 
-// simulatedLink is one direction of a link. Each field is the end of a fault.
+// simulatedLink is one direction of a link. Each time is the end of a fault.
 // A capped link carries nothing below PriorityEntry.
-type simulatedLink struct{ cutUntil, cappedUntil, heldUntil, suspectedUntil time.Duration }
+type simulatedLink struct {
+	cutUntil, cappedUntil, heldUntil, suspectedUntil time.Duration
+	// bulk, if set, carries the messages of PriorityBackground.
+	bulk *simulatedBulkLane
+}
 
 // simulatedNode runs a Machine with a disk, links and a host. It implements Effects.
 type simulatedNode struct {
@@ -168,7 +172,8 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		n.machine.SetPeer(other.name, PeerState{
 			Silent: isSilent, Lost: isLost, Removed: isRemoved, Draining: other.isDraining,
 			Congested: isCapped, AudioOnly: isCapped, Lag: other.state.Lag,
-			RoundTrip: simulatedRoundTrip, MinRoundTrip: simulatedRoundTrip, NominalRoundTrip: simulatedRoundTrip,
+			TransferAge: max(link.bulk.getAge(n.now), n.links[other.name].bulk.getAge(n.now)),
+			RoundTrip:   simulatedRoundTrip, MinRoundTrip: simulatedRoundTrip, NominalRoundTrip: simulatedRoundTrip,
 		})
 	}
 	state := n.state
@@ -260,6 +265,10 @@ func (n *simulatedNode) Send(to string, message Message) {
 		}
 	}
 	header, payload := message.AppendTo(nil)
+	if link.bulk != nil && message.Priority == PriorityBackground {
+		link.bulk.offer(n.simulation, len(header)+len(payload), message.HasAudioBacklog(), func() { n.findNode(to).deliver(n.name, header, payload) })
+		return
+	}
 	for isFirst := true; isFirst || n.happens(n.duplicateRate); isFirst = false {
 		delay := n.drawDelay(60*time.Millisecond) + max(0, link.heldUntil-n.now, amnesiaDelay)
 		if n.happens(n.stallRate) {

@@ -330,8 +330,10 @@ func (s *stream) announce(pending *pendingRecord) {
 		return
 	}
 	pending.announced = true
-	if pending.transferPeer != nil {
-		delete(pending.transferPeer.backlog, s.id.Key(pending.Slot))
+	if pending.attemptCount > 0 {
+		for _, other := range s.peers {
+			delete(other.backlog, s.id.Key(pending.Slot))
+		}
 		s.sendBacklog()
 	}
 }

@@ -30,7 +30,7 @@ func (s *Store) isTooSlowForChunks() bool {
 // EnqueueChunk queues a write of kind replication.WriteChunk without blocking. sequence must rise with each
 // call. It returns false if the disk has no room for the write. The caller heeds Health.TooSlowForChunks.
 func (s *Store) EnqueueChunk(sequence uint64, encoded []byte) bool {
-	if !s.hasRoom(media.TrackVideo0) {
+	if !s.hasVideoRoom() {
 		return false
 	}
 	// The slot keeps the write from being taken for an entry.

@@ -130,7 +130,7 @@ func (s *Store) Run(ctx context.Context, onFlushed func([]replication.Write)) er
 // has no room for or is too slow for, and for a background part while it is behind.
 // Entries and promises are flushed in order, and other writes in order within a slot.
 func (s *Store) Enqueue(write replication.Write, priority Priority) bool {
-	if write.Kind == replication.WritePart && (!s.hasRoom(write.Track) || priority >= PriorityBackground && s.GetHealth().BacklogBytes > 0) {
+	if write.Kind == replication.WritePart && (!s.hasRoom(write.Slot) || priority >= PriorityBackground && s.GetHealth().BacklogBytes > 0) {
 		return false
 	}
 	// Only a new entry starts a hold. An old copy would stop all deletion for one retention.
@@ -140,12 +140,15 @@ func (s *Store) Enqueue(write replication.Write, priority Priority) bool {
 	return s.selectLog(write.Track).enqueue(&write, priority)
 }
 
-func (s *Store) hasRoom(track media.Track) bool {
-	used, capacity := s.usedBytes.Load(), s.capacityBytes.Load()
-	if track.IsVideo() {
-		return used < capacity/100*videoPercent && !s.fault.Load().Full
+func (s *Store) hasRoom(slot replication.Slot) bool {
+	if slot.HasVideo() {
+		return s.hasVideoRoom()
 	}
-	return used < capacity/100*entryPercent
+	return s.usedBytes.Load() < s.capacityBytes.Load()/100*entryPercent
+}
+
+func (s *Store) hasVideoRoom() bool {
+	return s.usedBytes.Load() < s.capacityBytes.Load()/100*videoPercent && !s.fault.Load().Full
 }
 
 // Read returns the last part that was flushed for key, with its payload. Epoch
@@ -224,7 +227,7 @@ func (s *Store) GetHealth() Health {
 	indexLag, indexBacklog := s.indexLog.getDelays()
 	mediaLag, mediaBacklog := s.mediaLog.getDelays()
 	return Health{
-		UsedBytes: s.usedBytes.Load(), CapacityBytes: s.capacityBytes.Load(), Full: !s.hasRoom(media.TrackVideo0),
+		UsedBytes: s.usedBytes.Load(), CapacityBytes: s.capacityBytes.Load(), Full: !s.hasVideoRoom(),
 		IndexLag: indexLag, MediaLag: mediaLag, BacklogBytes: indexBacklog + mediaBacklog, TooSlowForChunks: s.isTooSlowForChunks(),
 	}
 }

@@ -227,6 +227,9 @@ func TestFullDiskRefusesVideoFirstAndRetentionFreesIt(t *testing.T) {
 	}
 	videoCount := fill(media.TrackVideo0)
 	require.True(t, s.GetHealth().Full)
+	require.Zero(t, fill(media.TrackVideoBacklog), "late video must not use the reserve")
+	require.True(t, s.Enqueue(buildWrite(media.TrackAudioBacklog, 0), PriorityBackground), "late audio may use the reserve")
+	<-s.flushed
 	require.Positive(t, fill(media.TrackIndex), "entries have reserved space")
 	s.commit(replication.Write{Kind: replication.WritePromise, Stream: testStream, Record: replication.Record{Epoch: 9}})
 

@@ -48,6 +48,7 @@ type Link struct {
 	flows    map[string]*flow
 	demand   allocator
 	detector detector
+	bulk     bulkTracker
 	// connection is nil until Connect, and after Disconnect.
 	connection           *connection
 	ceiling              float64
@@ -88,6 +89,7 @@ func (l *Link) Disconnect() {
 			l.outboxes[index].reset()
 		}
 		l.ackWait = l.connection.flight.measureWait(l.tickedAt)
+		l.bulk = bulkTracker{}
 		l.connection, l.demand.cutoff, l.demand.limit = nil, noCutoffBucket, noCutoffBucket
 		l.session++
 	}
@@ -202,6 +204,7 @@ func (l *Link) tick(now time.Duration) {
 	if c == nil {
 		return
 	}
+	l.trackBulk(now)
 	c.flight.expire(now)
 	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
 	wasCongested := l.demand.shedsLiveMedia()
@@ -305,7 +308,7 @@ func (l *Link) Status(now time.Duration) Status {
 	status := Status{
 		Name: l.config.Name, Silent: l.detector.isSilent, Incarnation: l.incarnation, Session: l.session,
 		Congested: l.demand.shedsLiveMedia(), BitsPerSecond: math.MaxInt64, Cutoff: convertBucket(l.demand.cutoff), PeerCutoff: NoCutoff,
-		QueuedBulkBytes: l.outboxes[laneBulk].pendingBytes, ReceivedBytes: l.counters[ReceivedBytes],
+		QueuedBulkBytes: l.outboxes[laneBulk].pendingBytes, BulkTransferAge: l.bulk.age, ReceivedBytes: l.counters[ReceivedBytes],
 	}
 	for _, byteCount := range l.counters[:PaddingBytes+1] {
 		status.SentBytes += byteCount

@@ -96,7 +96,7 @@ type Message struct {
 	// Header and Payload are not copied, and must not change after Send.
 	Header, Payload []byte
 	// Deadline is the cluster time after which the message is dropped unless it has been
-	// started. It is then completed and repaired for another second.
+	// started. It is then completed and repaired for another second, and Bulk without IsCall for as long as it makes progress.
 	// Zero means 5 s from now, or 30 s for Bulk, which are also the limits.
 	Deadline time.Time
 	// ShedRank is 0 for a channel's lowest rendition, 1 for the next, and so on.
@@ -106,6 +106,8 @@ type Message struct {
 	ShedKey  uint16
 	// IsCall sends Bulk that someone waits for before other Bulk, and guarantees it a small share of the link.
 	IsCall bool
+	// IsUrgent sends Bulk without IsCall before the rest of it, also before the remainder of a started message.
+	IsUrgent bool
 	// Flow, unless empty, names a kind of Control message whose volume clients decide. Beyond a small share of the
 	// link, its messages travel as Bulk with IsCall, and so are not in order. The number of names must be bounded.
 	Flow string

@@ -47,8 +47,9 @@ func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *
 	return o
 }
 
-func (o *outgoing) isExpired(now time.Duration) bool {
-	return now > o.deadline || o.IsCanceled != nil && o.IsCanceled()
+// isExpired takes the outbox.extendedUntil of the message's lane.
+func (o *outgoing) isExpired(now, extendedUntil time.Duration) bool {
+	return now > o.deadline && (!o.isStarted || now > extendedUntil) || o.IsCanceled != nil && o.IsCanceled()
 }
 
 func (o *outgoing) end() { o.isEnded, o.Header, o.Payload = true, nil, nil }
@@ -72,26 +73,37 @@ func (f fragment) appendContent(buffer []byte) []byte {
 	return buffer
 }
 
-// outbox holds the messages of one lane, first in, first out, and lost fragments before them.
+// outbox holds the messages of one lane, first in, first out, with urgent messages and then lost fragments before them.
 type outbox struct {
-	lane           lane
-	queue, repairs deque[fragment]
+	lane                   lane
+	queue, urgent, repairs deque[fragment]
 	// open are the messages that have been started, by ID. The peer waits for none below open.head.
 	open deque[*outgoing]
-	// pendingBytes are in queue and repairs.
+	// pendingBytes are in queue, urgent and repairs.
 	pendingBytes int
 	// hasDropped is set while the peer must be told open.head.
 	hasDropped bool
-	onDrop     func(*outgoing, DropReason)
+	// hasProgress is set by each acknowledgement. Started messages do not expire before extendedUntil.
+	hasProgress   bool
+	extendedUntil time.Duration
+	onDrop        func(*outgoing, DropReason)
 }
 
 func (o *outbox) push(message *outgoing) {
-	if o.pendingBytes > 0 && o.pendingBytes+message.size > maxQueueBytes || o.open.tail-o.open.head+o.queue.tail-o.queue.head >= maxOpenMessages {
+	if o.pendingBytes > 0 && o.pendingBytes+message.size > maxQueueBytes || o.open.tail-o.open.head+o.queue.tail-o.queue.head+o.urgent.tail-o.urgent.head >= maxOpenMessages {
 		o.drop(message, DropOverflow)
 		return
 	}
-	o.queue.push(fragment{message: message, length: message.size})
+	o.selectList(message, &o.queue).push(fragment{message: message, length: message.size})
 	o.pendingBytes += message.size
+}
+
+// selectList returns urgent for a fragment of an urgent message, and otherwise usual.
+func (o *outbox) selectList(message *outgoing, usual *deque[fragment]) *deque[fragment] {
+	if message.IsUrgent && o.lane == laneBulk {
+		return &o.urgent
+	}
+	return usual
 }
 
 func (o *outbox) drop(message *outgoing, reason DropReason) {
@@ -110,6 +122,7 @@ func (o *outbox) closeEnded() {
 
 func (o *outbox) acknowledge(sent fragment) {
 	if message := sent.message; !message.isEnded {
+		o.hasProgress = true
 		if message.unacknowledged -= sent.length; message.unacknowledged == 0 {
 			message.end()
 			o.closeEnded()
@@ -118,16 +131,16 @@ func (o *outbox) acknowledge(sent fragment) {
 }
 
 func (o *outbox) repair(lost fragment) {
-	o.repairs.push(lost)
+	o.selectList(lost.message, &o.repairs).push(lost)
 	o.pendingBytes += lost.length
 }
 
 // findSource drops what has expired, and returns the list whose front is sent next, or nil.
 func (o *outbox) findSource(now time.Duration) *deque[fragment] {
-	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+	for _, source := range [...]*deque[fragment]{&o.urgent, &o.repairs, &o.queue} {
 		for !source.isEmpty() {
 			next := source.front().message
-			if !next.isEnded && !next.isExpired(now) {
+			if !next.isEnded && !next.isExpired(now, o.extendedUntil) {
 				return source
 			}
 			expired := source.pop()
@@ -141,7 +154,7 @@ func (o *outbox) findSource(now time.Duration) *deque[fragment] {
 
 // dropIf drops the messages that match and have pending bytes.
 func (o *outbox) dropIf(reason DropReason, matches func(*outgoing) bool) {
-	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+	for _, source := range [...]*deque[fragment]{&o.urgent, &o.repairs, &o.queue} {
 		source.removeIf(func(pending fragment) bool {
 			if !pending.message.isEnded && !matches(pending.message) {
 				return false
@@ -156,7 +169,7 @@ func (o *outbox) dropIf(reason DropReason, matches func(*outgoing) bool) {
 // findOverflow returns the first bucket of the allocator with which the pending bytes exceed byteLimit.
 func (o *outbox) findOverflow(byteLimit int) int {
 	var byteCounts [bandBuckets]int
-	for _, source := range [...]*deque[fragment]{&o.repairs, &o.queue} {
+	for _, source := range [...]*deque[fragment]{&o.urgent, &o.repairs, &o.queue} {
 		for number := source.head; number < source.tail; number++ {
 			byteCounts[findBucket(source.get(number).message.Priority())%bandBuckets] += source.get(number).length
 		}
@@ -189,7 +202,7 @@ func (o *outbox) appendFragments(now time.Duration, buffer []byte, limit int, se
 		}
 		pending := source.front()
 		next, message := *pending, pending.message
-		if source == &o.queue && next.offset == 0 {
+		if !message.isStarted {
 			message.id, message.deadline, message.isStarted = o.open.tail, message.deadline+repairTime, true
 			o.open.push(message)
 		}

@@ -35,6 +35,8 @@ type Status struct {
 	PeerCutoff Priority
 	// QueuedBulkBytes have not been sent yet. Producers of Bulk keep them small.
 	QueuedBulkBytes int
+	// BulkTransferAge is how long the oldest incomplete Bulk message, in either direction, has been in transit. Calls do not count.
+	BulkTransferAge time.Duration
 	// SentBytes and ReceivedBytes count datagrams.
 	SentBytes, ReceivedBytes uint64
 }

@@ -21,6 +21,8 @@ const KeyframeSearchWindow = 12 * time.Second
 const (
 	MaxReadAheadBytes = 4 << 20
 	maxReadAheadCount = 32
+	// A read that takes slowReadDuration shows a queue on its link, and lowers that number.
+	slowReadDuration = 2 * time.Second
 )
 
 var (
@@ -67,15 +69,22 @@ func ReadPart(ctx context.Context, store PartReader, key media.PartKey) (Part, e
 	return Part{Payload: payload, IsSaved: err == nil}, nil
 }
 
+// LargeRequest is a request of ReadAhead whose result can be far larger than the recent ones.
+type LargeRequest interface {
+	// EstimateSize returns the bytes to reserve for the result, or 0.
+	EstimateSize() int
+}
+
 // ReadAhead iterates over the results of read for each of requests, in order, up to the first error.
 // It calls read concurrently. read also returns the size of its result in bytes.
 func ReadAhead[Request, Result any](
 	ctx context.Context, requests iter.Seq2[Request, error], read func(context.Context, Request) (Result, int, error),
 ) iter.Seq2[Result, error] {
 	type pendingRead struct {
-		result Result
-		size   int
-		err    error
+		result             Result
+		size, reservedSize int
+		isSlow             bool
+		err                error
 	}
 	return func(yield func(Result, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -83,27 +92,40 @@ func ReadAhead[Request, Result any](
 		defer running.Wait()
 		defer cancel()
 		var window []chan pendingRead
+		reservedBytes := 0
 		// The window starts at one read and widens while parts are small.
-		expectedSize := MaxReadAheadBytes
+		expectedSize, countLimit := MaxReadAheadBytes, 1
 		yieldOldest := func() bool {
 			oldest := <-window[0]
 			window, expectedSize = window[1:], max(oldest.size, expectedSize*3/4)
+			if reservedBytes -= oldest.reservedSize; oldest.isSlow {
+				countLimit = max(min(countLimit, len(window)), 1)
+			} else {
+				countLimit = min(countLimit+1, maxReadAheadCount)
+			}
 			return yield(oldest.result, oldest.err) && oldest.err == nil
 		}
 		for request, err := range requests {
+			reservedSize := 0
+			if large, isLarge := any(request).(LargeRequest); isLarge && err == nil {
+				reservedSize = large.EstimateSize()
+			}
+			reservedBytes += reservedSize
 			done := make(chan pendingRead, 1)
 			window = append(window, done)
 			running.Go(func() {
-				pending := pendingRead{err: err}
+				pending := pendingRead{reservedSize: reservedSize, err: err}
 				if err == nil {
+					startedAt := time.Now()
 					pending.result, pending.size, pending.err = read(ctx, request)
+					pending.isSlow = time.Since(startedAt) > slowReadDuration
 				}
 				done <- pending
 			})
 			if err != nil {
 				break
 			}
-			for len(window) >= min(max(MaxReadAheadBytes/(expectedSize+1), 1), maxReadAheadCount) {
+			for reservedBytes >= MaxReadAheadBytes || len(window) >= min(max(MaxReadAheadBytes/(expectedSize+1), 1), countLimit) {
 				if !yieldOldest() {
 					return
 				}
