@@ -26,6 +26,7 @@ Each entry records a design decision: the problem, the options with their number
 | Entry | Result |
 |---|---|
 | [Replication](replication.md) | The origin flushes before it sends, so every record on a follower is saved |
+| [Bulk transfers](bulk-progress.md) | Timeouts stand still while a link carries the message |
 | [Export by identity](export-by-identity.md) | Recordings merge frames by session and number. A frozen reader handles earlier data |
 | [A replica's history](replica-history.md) | What a replica may answer after losses and replacements |
 | [Replication under overload](replica-load.md) | One copy of the audio crosses a cap, and repair yields to live media |
