@@ -46,6 +46,14 @@ func ConfirmRecord(ctx context.Context, env *service.Environment, id string) err
 	}
 }
 
+// methodGetMembership returns the membership and the directory's revision. Earlier releases have only methodPoll, which adds every channel.
+const methodGetMembership = "directory.get_membership"
+
+func (s *Service) handleGetMembership(context.Context, string, struct{}) (pollResponse, error) {
+	membership, revision := s.env.Directory.GetMembership()
+	return pollResponse{Page: cluster.Page{Update: cluster.Update{Revision: s.env.Directory.Revision(), Membership: &membership, MembershipRevision: revision}}}, nil
+}
+
 // ConfirmMembership copies the membership from a majority of the regional nodes, which save it. It does not involve the registry.
 // It returns the highest revision of their directories.
 func ConfirmMembership(ctx context.Context, env *service.Environment) (revision int64, err error) {
@@ -55,8 +63,11 @@ func ConfirmMembership(ctx context.Context, env *service.Environment) (revision 
 	}
 	revisions := make(chan int64, len(names))
 	err = CallMajority(ctx, names, func(ctx context.Context, name string) error {
-		// Every directory is newer than revision -1, so the node does not hold the poll.
-		response, err := transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, transferTimeout)
+		response, err := transport.Download[struct{}, pollResponse](ctx, env.Transport, name, methodGetMembership, struct{}{}, transferTimeout)
+		if err != nil && transport.IgnoreUnknownMethod(err) == nil {
+			// Every directory is newer than revision -1, so the node does not hold the poll.
+			response, err = transport.Download[int64, pollResponse](ctx, env.Transport, name, methodPoll, -1, transferTimeout)
+		}
 		if err == nil {
 			env.Directory.Apply(cluster.Update{Membership: response.Update.Membership, MembershipRevision: response.Update.MembershipRevision})
 			revisions <- response.Update.Revision

@@ -70,6 +70,7 @@ func New(env *service.Environment, checkRegistry func() error) (*Service, error)
 	transport.Serve(env.Transport, methodPollPage, s.handlePollPage)
 	transport.Serve(env.Transport, methodPutRecord, s.handlePutRecord)
 	transport.Serve(env.Transport, methodGetRecord, s.handleGetRecord)
+	transport.Serve(env.Transport, methodGetMembership, s.handleGetMembership)
 	transport.Serve(env.Transport, methodPutMembership, s.handlePutMembership)
 	env.Ready("directory", s.checkReady)
 	return s, nil

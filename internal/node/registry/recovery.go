@@ -35,6 +35,9 @@ import (
 //
 // The majorities are those of the voters in the most up-to-date log seen so far.
 // If a reply changes the voters during step 2, the recovery starts again.
+//
+// Members that are all recovering may all have bad disks. Unless enough replies are from members
+// that run Raft, the log must therefore have every change that a majority of the regional nodes has.
 const (
 	methodFence = "registry.fence"
 	// fenceTermStep exceeds the terms that a member can gain in elections that no
@@ -78,6 +81,8 @@ type fenceResponse struct {
 	Term uint64 `json:"term"`
 	// Image is the encoded result of raftLog.getImageAfter, taken after the fence.
 	Image []byte `json:"image,omitempty"`
+	// IsRecovering reports that the member has not yet confirmed its own log. Earlier releases omit it.
+	IsRecovering bool `json:"is_recovering,omitempty"`
 }
 
 func (s *Service) handleFence(_ context.Context, _ string, request fenceRequest) (response fenceResponse, err error) {
@@ -97,7 +102,7 @@ func (s *Service) handleFence(_ context.Context, _ string, request fenceRequest)
 			return response, err
 		}
 	}
-	response.Term = s.log.getImage().GetTerm()
+	response.Term, response.IsRecovering = s.log.getImage().GetTerm(), s.raft == nil
 	response.Image, err = proto.Marshal(s.log.getImageAfter(request.logPosition))
 	return response, err
 }
@@ -114,39 +119,50 @@ type recovery struct {
 	startConfirmation func()
 }
 
-// isSoleLogInDoubt reports a log that no other member confirms, and that may lack changes which the regional nodes have.
-func (r *recovery) isSoleLogInDoubt() bool {
-	if !r.newest.hasRecoveryQuorum(r.service.env.Self.Name, nil) {
-		return false
+var (
+	errLogUnconfirmed = errors.New("no running member confirms it, and no majority of the regional nodes has answered")
+	errLogOutdated    = errors.New(`it is older than the regional nodes' directory: start a member that has the current log, or run "livedge restore"`)
+	errNoRestoredLog  = fmt.Errorf(`if no member has started on the %s of "livedge restore", copy that into data_dir`, RestoredLogName)
+)
+
+// checkLog returns an error if the newest log may lack a confirmed change. recoveredResponders are the members that have replied and run Raft.
+func (r *recovery) checkLog(recoveredResponders []string) error {
+	env, logIndex := r.service.env, int64(r.newest.image.GetIndex())
+	membership, membershipRevision := env.Directory.GetMembership()
+	if logIndex > initialIndex && len(recoveredResponders) > 0 && r.newest.hasRecoveryQuorum(env.Self.Name, recoveredResponders) {
+		return nil
 	}
 	r.startConfirmation()
-	revision := r.regionalRevision.Load()
-	return revision == nil || *revision > int64(r.newest.image.GetIndex())
-}
-
-// isFirstStartInDoubt reports a log without entries whose members file may predate a growth of the registry.
-// A restored cluster has no first start: its log begins with the snapshot of the restore.
-func (r *recovery) isFirstStartInDoubt() bool {
-	if r.newest.image.GetIndex() > initialIndex {
-		return false
+	regionalRevision := r.regionalRevision.Load()
+	switch {
+	case regionalRevision != nil && max(*regionalRevision, membershipRevision, env.Directory.Revision()) > logIndex:
+		return errLogOutdated
+	case logIndex == initialIndex && membership.ClusterID != 0:
+		// A restored cluster has no first start: its log begins with the snapshot of the restore.
+		return errNoRestoredLog
+	case regionalRevision == nil:
+		return errLogUnconfirmed
 	}
-	membership, revision := r.service.env.Directory.GetMembership()
-	return membership.ClusterID != 0 || revision > initialIndex && slices.ContainsFunc(membership.Nodes, func(node cluster.Node) bool {
-		return node.Role == cluster.RoleRegistry && r.newest.names[getRaftID(node.Name, nil)] == ""
-	})
+	return nil
 }
 
-// confirmMembership sets regionalRevision, unless ctx ends first. logIndex is the last index of this member's log.
-func (r *recovery) confirmMembership(ctx context.Context, logIndex int64) {
+// setLogDoubt makes doubt, a result of checkLog, the cause that CheckLeader reports.
+func (s *Service) setLogDoubt(doubt error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if errors.Is(doubt, errLogOutdated) && !errors.Is(s.logDoubt, errLogOutdated) {
+		s.env.Logger.Warn("the registry log is older than the regional nodes' directory: waiting for another member or a restore")
+	}
+	s.logDoubt = doubt
+}
+
+// confirmMembership sets regionalRevision, unless ctx ends first.
+func (r *recovery) confirmMembership(ctx context.Context) {
 	for ticker := time.NewTicker(recoveryRetryInterval); ctx.Err() == nil; <-ticker.C {
-		revision, err := directory.ConfirmMembership(ctx, r.service.env)
-		if err != nil {
-			continue
+		if revision, err := directory.ConfirmMembership(ctx, r.service.env); err == nil {
+			r.regionalRevision.Store(&revision)
+			return
 		}
-		if r.regionalRevision.Store(&revision); revision > logIndex {
-			r.service.env.Logger.Warn("the registry log is older than the regional nodes' directory: waiting for another member or a restore", "log_index", logIndex, "directory_revision", revision)
-		}
-		return
 	}
 }
 
@@ -161,9 +177,9 @@ func (s *Service) recoverLog(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	logIndex := int64(image.GetIndex())
-	r.startConfirmation = sync.OnceFunc(func() { go r.confirmMembership(ctx, logIndex) })
-	if r.isFirstStartInDoubt() {
+	r.startConfirmation = sync.OnceFunc(func() { go r.confirmMembership(ctx) })
+	if image.GetIndex() == initialIndex {
+		// The members file may lack the present members, or their addresses.
 		r.startConfirmation()
 	}
 	for voterSets := [][]uint64(nil); !slices.EqualFunc(voterSets, r.newest.voterSets, slices.Equal); {
@@ -230,7 +246,17 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 	replies, isCalled := make(chan fenceReply), map[string]bool{self: true}
 	// repliesSinceRetry has the members whose last call has ended.
 	var repliesSinceRetry []string
-	for responders := []string(nil); !r.newest.hasRecoveryQuorum(self, responders) || r.isSoleLogInDoubt() || r.isFirstStartInDoubt(); {
+	// recoveredResponders are those of responders that run Raft.
+	var responders, recoveredResponders []string
+	for {
+		var doubt error
+		hasQuorum := r.newest.hasRecoveryQuorum(self, responders)
+		if hasQuorum {
+			doubt = r.checkLog(recoveredResponders)
+		}
+		if r.service.setLogDoubt(doubt); hasQuorum && doubt == nil {
+			return nil
+		}
 		for _, member := range slices.AppendSeq(r.service.listKnownMembers(), maps.Values(r.newest.names)) {
 			if !isCalled[member] && r.service.isRaftPeer(member) {
 				isCalled[member] = true
@@ -250,10 +276,13 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 			if !slices.Contains(responders, reply.member) {
 				responders = append(responders, reply.member)
 			}
+			if !reply.IsRecovering && !slices.Contains(recoveredResponders, reply.member) {
+				recoveredResponders = append(recoveredResponders, reply.member)
+			}
 			repliesSinceRetry = append(repliesSinceRetry, reply.member)
 		case <-time.After(recoveryRetryInterval):
-			// Only a log with entries ends this doubt, and a member that has replied without one may have one now.
-			if r.isFirstStartInDoubt() {
+			// A member that has replied may have a newer log now.
+			if doubt != nil || r.newest.image.GetIndex() == initialIndex {
 				maps.DeleteFunc(isCalled, func(member string, _ bool) bool { return slices.Contains(repliesSinceRetry, member) })
 				repliesSinceRetry = nil
 			}
@@ -261,7 +290,6 @@ func (r *recovery) collectReplies(ctx context.Context, term uint64) error {
 			return errors.Join(errRecovering, ctx.Err())
 		}
 	}
-	return nil
 }
 
 // listKnownMembers returns nodes that may have a newer log, although this member's log may not name them.

@@ -62,6 +62,8 @@ type Service struct {
 	mutex sync.Mutex // guards the fields below
 	log   *raftLog
 	id    uint64 // set by recovery
+	// logDoubt is why the recovery does not accept its log, or nil.
+	logDoubt error
 	// incarnation is the revision from which id derives, or 0.
 	incarnation int64
 	// senders has the name of each Raft ID that has sent a message or was in the recovered log.
@@ -225,8 +227,8 @@ func (s *Service) CheckLeader() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case s.raft == nil && s.env.Directory.Members().ClusterID != 0 && s.env.Directory.Revision() == 0:
-		return fmt.Errorf("%w: if no member has started on the %s of \"livedge restore\", copy that into data_dir", errRecovering, RestoredLogName)
+	case s.raft == nil && s.logDoubt != nil:
+		return fmt.Errorf("%w: %w", errRecovering, s.logDoubt)
 	case s.raft == nil:
 		return errRecovering
 	// A removed voter has no election timeout, and so never forgets its last leader.

@@ -21,9 +21,11 @@ var Permissions = transport.Permissions{
 	Default: apiRoles,
 	Methods: map[string][]cluster.Role{
 		"health.check":               apiRoles,
+		"health.relay_check":         apiRoles,
 		"directory.poll":             allRoles,
 		"directory.poll_page":        allRoles,
 		"directory.get_record":       allRoles,
+		"directory.get_membership":   apiRoles,
 		"directory.put_record":       apiRoles,
 		"directory.put_membership":   apiRoles,
 		"registry.read":              apiRoles,
