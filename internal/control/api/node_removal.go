@@ -29,7 +29,11 @@ func (s *Server) removeNodes(w http.ResponseWriter, r *http.Request) error {
 	var unreachable []string
 	// registryStatuses is nil unless a running registry member is selected.
 	var registryStatuses []NodeStatus
-	for _, node := range s.describeNodes(r.Context(), selected) {
+	statuses, err := s.describeWithWitnesses(r.Context(), selected)
+	if err != nil {
+		return err
+	}
+	for _, node := range statuses {
 		if node.State == StateUnreachable && node.Role == cluster.RoleRegional {
 			unreachable = append(unreachable, node.Name)
 		}

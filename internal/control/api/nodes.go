@@ -7,14 +7,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/health"
 )
-
-const healthTimeout = 2 * time.Second
 
 // The values of NodeStatus.State.
 const (
@@ -40,7 +37,7 @@ func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
 
 // describeNodes asks each of nodes for its health.
 func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	ctx, cancel := context.WithTimeout(ctx, health.CheckTimeout)
 	defer cancel()
 	replicaCounts := s.countReplicas()
 	statuses := make([]NodeStatus, len(nodes))
@@ -48,21 +45,26 @@ func (s *Server) describeNodes(ctx context.Context, nodes []cluster.Node) []Node
 	for index, node := range nodes {
 		group.Go(func() {
 			status, err := health.GetStatus(ctx, s.env.Transport, node.Name)
-			state := StateReady
-			if err != nil {
-				state = StateUnreachable
-			} else if len(status.Problems) > 0 {
-				state = StateNotReady
-			}
-			replicaCount := replicaCounts[node.Name] + status.UnlistedChannelCount
-			statuses[index] = NodeStatus{
-				Node: node, Status: status, State: state, ReplicaCount: replicaCount,
-				Drained: node.Draining && err == nil && s.env.Directory.IsCurrent() && replicaCount+len(status.Hosts)+status.ViewerCount == 0,
-			}
+			statuses[index] = s.buildNodeStatus(node, status, err == nil, replicaCounts[node.Name])
 		})
 	}
 	group.Wait()
 	return statuses
+}
+
+// buildNodeStatus describes node, which the registry lists as a holder of listedCount channels.
+func (s *Server) buildNodeStatus(node cluster.Node, status health.Status, hasAnswered bool, listedCount int) NodeStatus {
+	state := StateReady
+	if !hasAnswered {
+		state = StateUnreachable
+	} else if len(status.Problems) > 0 {
+		state = StateNotReady
+	}
+	replicaCount := listedCount + status.UnlistedChannelCount
+	return NodeStatus{
+		Node: node, Status: status, State: state, ReplicaCount: replicaCount,
+		Drained: node.Draining && hasAnswered && s.env.Directory.IsCurrent() && replicaCount+len(status.Hosts)+status.ViewerCount == 0,
+	}
 }
 
 // listReplicaSets returns the set of every generation, by channel ID.

@@ -3,11 +3,18 @@ package health
 
 import (
 	"context"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
-const methodCheck = "health.check"
+const (
+	methodCheck = "health.check"
+	// methodRelayCheck takes the name of a node, and returns its Status, or nil if the callee gets no answer within CheckTimeout.
+	methodRelayCheck = "health.relay_check"
+	// CheckTimeout is the time after which a node without an answer counts as unreachable.
+	CheckTimeout = 2 * time.Second
+)
 
 // Status is a node's own view of its health.
 type Status struct {
@@ -34,12 +41,25 @@ type Host struct {
 	Protocol string `json:"protocol"`
 }
 
-// Serve answers GetStatus calls with the result of getStatus.
+// Serve answers GetStatus calls with the result of getStatus, and GetRelayedStatus calls.
 func Serve(t *transport.Transport, getStatus func() Status) {
 	transport.Serve(t, methodCheck, func(context.Context, string, struct{}) (Status, error) { return getStatus(), nil })
+	transport.Serve(t, methodRelayCheck, func(ctx context.Context, _, node string) (*Status, error) {
+		checkContext, cancel := context.WithTimeout(ctx, CheckTimeout)
+		defer cancel()
+		if status, err := GetStatus(checkContext, t, node); err == nil {
+			return &status, nil
+		}
+		return nil, ctx.Err()
+	})
 }
 
 // GetStatus asks node for its status.
 func GetStatus(ctx context.Context, t *transport.Transport, node string) (Status, error) {
 	return transport.Call[struct{}, Status](ctx, t, node, methodCheck, struct{}{})
+}
+
+// GetRelayedStatus has witness ask node for its status. It returns nil without an error if witness cannot reach node.
+func GetRelayedStatus(ctx context.Context, t *transport.Transport, witness, node string) (*Status, error) {
+	return transport.Call[string, *Status](ctx, t, witness, methodRelayCheck, node)
 }
