@@ -202,6 +202,7 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
 			LastDeletion: channel.LastDeletion, Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
+			DeletedHistories: channel.ListInheritedHistories(),
 		}
 		return request.applyTo(channel)
 	})

@@ -85,6 +85,8 @@ type Channel struct {
 	Transcode TranscodeMode `json:"transcode,omitempty"`
 	// LastDeletion is set once a channel with this ID has been deleted.
 	LastDeletion *Deletion `json:"last_deletion,omitempty"`
+	// DeletedHistories are those of the last deleted channels with this ID, oldest first. Only a restore reads them.
+	DeletedHistories []History `json:"deleted_histories,omitempty"`
 	// ReplicaSet holds the current generation.
 	ReplicaSet
 	// EarlierSets hold the recordings of earlier generations, oldest first.

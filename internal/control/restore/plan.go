@@ -28,7 +28,7 @@ var earliestBackupTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 type inputs struct {
 	backup  cluster.Update
 	members cluster.MembersFile
-	// survivors are the saved directories of regional nodes.
+	// survivors are the saved directories of regional nodes, including those that earlier restores have replaced.
 	survivors      []cluster.Update
 	keepStreamKeys bool
 	now            time.Time
@@ -61,9 +61,14 @@ func newDirectory(update cluster.Update) *cluster.Directory {
 	return state
 }
 
-// compareStates orders two copies of the registry by age. Revisions are comparable only between restores.
+// compareRestores orders two copies of the registry by their last restore. Revisions are comparable only between restores.
+func compareRestores(a, b cluster.Update) int {
+	return cmp.Or(cmp.Compare(a.GetClusterID(), b.GetClusterID()), cmp.Compare(a.Membership.RestoreID, b.Membership.RestoreID))
+}
+
+// compareStates orders two copies of the registry by age.
 func compareStates(a, b cluster.Update) int {
-	return cmp.Or(cmp.Compare(a.GetClusterID(), b.GetClusterID()), cmp.Compare(a.Membership.RestoreID, b.Membership.RestoreID), cmp.Compare(a.Revision, b.Revision))
+	return cmp.Or(compareRestores(a, b), cmp.Compare(a.Revision, b.Revision))
 }
 
 // buildPlan returns the whole registry of the restored cluster.
@@ -73,7 +78,8 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	if err != nil {
 		return cluster.Update{}, nil, err
 	}
-	newest := slices.MaxFunc(append([]cluster.Update{in.backup}, in.survivors...), compareStates)
+	states := append([]cluster.Update{in.backup}, in.survivors...)
+	newest := slices.MaxFunc(states, compareStates)
 	result.HasNewerDirectory = compareStates(newest, in.backup) > 0
 	result.ClusterID = max(uint64(max(in.now.UnixMicro(), 0)), max(in.members.ClusterID, newest.GetClusterID(), newest.Membership.RestoreID)+1)
 	membership.ClusterID = result.ClusterID
@@ -84,7 +90,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	// Revision 1 is a members file. A record can be ahead of its directory's revision.
 	revision := max(in.backup.Revision, in.backup.MembershipRevision, 1) + 1
 	state := newDirectory(cluster.Update{Settings: in.backup.Settings})
-	members, newer := cluster.NewMembers(membership), newDirectory(newest)
+	members, records := cluster.NewMembers(membership), collectRecords(states)
 	var channels []*cluster.Channel
 	for _, original := range in.backup.Channels {
 		channel := *original
@@ -92,9 +98,16 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		if channels = append(channels, &channel); channel.Deleted {
 			continue
 		}
-		if result.HasNewerDirectory {
-			mergeNewerRecord(&channel, newer.GetChannelRecord(channel.ID), result)
+		copies := records[channel.ID]
+		for _, record := range copies {
+			if compareRecords(record, recordCopy{original, &in.backup}) > 0 {
+				mergeWithdrawals(&channel, record.Channel)
+			}
 		}
+		if latest := copies[len(copies)-1]; latest.Deleted || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
+			result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
+		}
+		mergeReplicaSets(&channel, copies, members)
 		raiseReplicaVersions(&channel, result.GenerationFloor)
 		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
 		result.addChannel(&channel, members)
@@ -119,34 +132,9 @@ func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) 
 	if channel.StreamKeySuspended {
 		r.SuspendedChannels = append(r.SuspendedChannels, channel.ID)
 	}
-	isMissing := func(name string) bool { _, isMember := members.FindNode(name); return !isMember }
-	if len(slices.DeleteFunc(slices.Clone(channel.Replicas), isMissing)) < 2 {
+	if isStranded(&channel.ReplicaSet, members) {
 		r.StrandedChannels = append(r.StrandedChannels, channel.ID)
 	}
-}
-
-// raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen, because
-// such a disk refuses an earlier set. The replicas of a set that is newer than their disks search every regional node for its history.
-func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
-	channel.ReplicaVersion += uint64(floor)
-	channel.EarlierSets = slices.Clone(channel.EarlierSets)
-	for index := range channel.EarlierSets {
-		channel.EarlierSets[index].ReplicaVersion += uint64(floor)
-	}
-}
-
-// mergeNewerRecord gives channel the replica sets of newer, which describe the surviving disks, and its withdrawals of viewers' access.
-func mergeNewerRecord(channel *cluster.Channel, newer cluster.Channel, result *Result) {
-	if newer.Revision == 0 {
-		return
-	}
-	if newer.Deleted || newer.GetFirstGeneration() != channel.GetFirstGeneration() {
-		result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
-	} else {
-		channel.ReplicaSet, channel.EarlierSets, channel.FirstGeneration = newer.ReplicaSet, newer.EarlierSets, newer.FirstGeneration
-	}
-	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
-	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
 }
 
 // buildMembership returns the nodes of listed, the members file, apart from those that backup has
@@ -162,10 +150,12 @@ func buildMembership(backup *cluster.Membership, listed cluster.Membership, resu
 			continue
 		case !isRegistered:
 			result.AddedNodes = append(result.AddedNodes, node.Name)
-		case registered.Role != node.Role || registered.Region != node.Region || registered.Site != node.Site:
+		// Replica sets rely on the regions of regional nodes.
+		case registered.Role != node.Role || node.Role == cluster.RoleRegional && (registered.Region != node.Region || registered.Site != node.Site):
 			return membership, fmt.Errorf("node %s is %s in site %s of region %s in the backup, but %s in site %s of region %s in the members file",
 				node.Name, registered.Role, registered.Site, registered.Region, node.Role, node.Site, node.Region)
 		case registered.PeerAddress == node.PeerAddress:
+			registered.Region, registered.Site = node.Region, node.Site
 			node = registered
 		default:
 			node.Capacity, node.Draining, node.PublicURL = registered.Capacity, registered.Draining, cmp.Or(node.PublicURL, registered.PublicURL)
@@ -179,6 +169,7 @@ func buildMembership(backup *cluster.Membership, listed cluster.Membership, resu
 		}
 	}
 	membership.RemovedNodes = append(membership.RemovedNodes, result.RemovedNodes...)
+	divideSiteLimits(&membership, before, after)
 	// Members.RoundTrip takes the last element for a pair, so those of the backup come last.
 	membership.RoundTrips = slices.Concat(slices.DeleteFunc(slices.Clone(listed.RoundTrips), func(roundTrip cluster.RoundTrip) bool {
 		return slices.Contains(before.Regions(), roundTrip.From) && slices.Contains(before.Regions(), roundTrip.To)
@@ -190,6 +181,23 @@ func buildMembership(backup *cluster.Membership, listed cluster.Membership, resu
 		return membership, errors.New("the members file has no registry node that the backup has not removed: add one to the topology")
 	}
 	return membership, nil
+}
+
+// divideSiteLimits corrects the shares in each site whose edges differ between the backup, before, and the members file, after.
+// The limits of the file describe its nodes, so they take precedence.
+func divideSiteLimits(membership *cluster.Membership, before, after *cluster.Members) {
+	isDivided := map[string]bool{}
+	for _, edge := range after.WithRole(cluster.RoleEdge) {
+		if isDivided[edge.Site] {
+			continue
+		}
+		isDivided[edge.Site] = true
+		hasSameName := func(a, b cluster.Node) bool { return a.Name == b.Name }
+		if !slices.EqualFunc(before.InSite(cluster.RoleEdge, edge.Site), after.InSite(cluster.RoleEdge, edge.Site), hasSameName) {
+			membership.DivideSiteLimits(edge.Site, before.SumSiteLimits(edge.Site))
+			membership.DivideSiteLimits(edge.Site, after.SumSiteLimits(edge.Site))
+		}
+	}
 }
 
 // findLastChange returns the latest cluster time in state, or zero.

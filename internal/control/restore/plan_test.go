@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,9 +22,9 @@ func newInputs(registered, listed cluster.Membership) inputs {
 
 func TestMembersAreThoseOfTheMembersFile(t *testing.T) {
 	member := cluster.Node{Name: "member", Role: cluster.RoleRegistry, PeerAddress: "member:7000", Capacity: cluster.Capacity{CPUCores: 8}}
-	moved := cluster.Node{Name: "moved", PeerAddress: "lost:7000", PublicURL: "https://balancer.example", Draining: true, Capacity: cluster.Capacity{Viewers: 5}}
+	moved := cluster.Node{Name: "moved", Role: cluster.RoleRegional, PeerAddress: "lost:7000", PublicURL: "https://balancer.example", Draining: true, Capacity: cluster.Capacity{Viewers: 5}}
 	in := newInputs(cluster.Membership{Nodes: []cluster.Node{member, moved, {Name: "unlisted"}}, RemovedNodes: []string{"removed"}}, cluster.Membership{Nodes: []cluster.Node{
-		{Name: "added"}, {Name: "member", Role: cluster.RoleRegistry, PeerAddress: "member:7000"}, {Name: "moved", PeerAddress: "new:7000"}, {Name: "removed"},
+		{Name: "added"}, {Name: "member", Role: cluster.RoleRegistry, PeerAddress: "member:7000"}, {Name: "moved", Role: cluster.RoleRegional, PeerAddress: "new:7000"}, {Name: "removed"},
 	}})
 	state, result, err := buildPlan(in)
 	require.NoError(t, err)
@@ -83,6 +84,40 @@ func TestRestoredSetSupersedesThoseOfSurvivingDisks(t *testing.T) {
 		in.survivors = []cluster.Update{{Revision: 9, Membership: in.backup.Membership, Channels: []*cluster.Channel{&later}}}
 		state, result, err := buildPlan(in)
 		require.NoError(t, err)
-		require.EqualValues(t, result.GenerationFloor, state.Channels[0].ReplicaVersion, name)
+		require.Greater(t, state.Channels[0].ReplicaVersion, later.ReplicaVersion+uint64(result.GenerationFloor), name)
 	}
+}
+
+// buildSite returns a registry member, and edgeCount edges of one site in region that share 900 bit/s of backhaul.
+func buildSite(region string, edgeCount int) cluster.Membership {
+	membership := cluster.Membership{Nodes: []cluster.Node{{Name: "member", Role: cluster.RoleRegistry}}}
+	for index := range edgeCount {
+		membership.Nodes = append(membership.Nodes, cluster.Node{Name: fmt.Sprint("edge-", index), Role: cluster.RoleEdge, Region: region, Site: "site"})
+	}
+	membership.DivideSiteLimits("site", cluster.SiteLimits{BackhaulBitsPerSecond: 900})
+	return membership
+}
+
+func TestRestoreKeepsTheLimitsOfASiteThatHasChangedItsEdges(t *testing.T) {
+	for _, counts := range [][2]int{{1, 3}, {3, 1}, {2, 2}} {
+		state, _, err := buildPlan(newInputs(buildSite("east", counts[0]), buildSite("east", counts[1])))
+		require.NoError(t, err)
+		require.ElementsMatch(t, buildSite("east", counts[1]).Nodes, state.Membership.Nodes)
+	}
+}
+
+func TestRestoreAcceptsAnEdgeSiteInAnotherRegion(t *testing.T) {
+	state, _, err := buildPlan(newInputs(buildSite("east", 2), buildSite("west", 2)))
+	require.NoError(t, err)
+	require.ElementsMatch(t, buildSite("west", 2).Nodes, state.Membership.Nodes)
+}
+
+func TestExpiredGenerationOfRemovedNodesGetsThePresentReplicas(t *testing.T) {
+	in := newSoleMemberInputs()
+	in.members.Nodes = append(in.members.Nodes, cluster.Node{Name: "a"}, cluster.Node{Name: "b"}, cluster.Node{Name: "c"})
+	later := cluster.Channel{ID: "show", Revision: 9, FirstGeneration: new(uint32(5)), ReplicaSet: cluster.ReplicaSet{Generation: 6, Replicas: []string{"a", "b", "c"}}}
+	in.survivors = []cluster.Update{{Revision: 9, Membership: in.backup.Membership, Channels: []*cluster.Channel{&later}}}
+	state, _, err := buildPlan(in)
+	require.NoError(t, err)
+	require.Equal(t, later.Replicas, state.Channels[0].EarlierSets[0].Replicas)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/provision"
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
+	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/statefile"
 )
 
@@ -102,8 +103,10 @@ func readRegionalDirectory(path string) (cluster.Update, error) {
 	return state, err
 }
 
-// readSurvivors returns the directories that options names, and the readable ones of the regional nodes under its state directory.
+// readSurvivors returns the directories that options names, and the readable ones of the regional nodes under
+// its state directory. It adds those beside them that earlier restores have replaced.
 func readSurvivors(options Options, nodes []cluster.Node) (survivors []cluster.Update, err error) {
+	var optionalPaths []string
 	for _, path := range options.RegionalDirectories {
 		state, err := readRegionalDirectory(path)
 		if err == nil {
@@ -112,11 +115,15 @@ func readSurvivors(options Options, nodes []cluster.Node) (survivors []cluster.U
 		if err != nil {
 			return nil, fmt.Errorf("--regional-directory %s: %w", path, err)
 		}
-		survivors = append(survivors, state)
+		survivors, optionalPaths = append(survivors, state), append(optionalPaths, service.ListReplacedFiles(path)...)
 	}
 	for _, node := range nodes {
+		path := filepath.Join(provision.GetDataDirectory(options.StateDirectory, node.Name), directory.FileName)
+		optionalPaths = append(append(optionalPaths, path), service.ListReplacedFiles(path)...)
+	}
+	for _, path := range optionalPaths {
 		// A file that is missing or damaged is no evidence.
-		if state, err := readRegionalDirectory(filepath.Join(provision.GetDataDirectory(options.StateDirectory, node.Name), directory.FileName)); err == nil {
+		if state, err := readRegionalDirectory(path); err == nil {
 			survivors = append(survivors, state)
 		}
 	}

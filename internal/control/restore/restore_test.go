@@ -106,7 +106,7 @@ func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 			for _, expected := range backup.Channels {
 				expected.StreamKeySuspended = slices.Contains(result.SuspendedChannels, expected.ID)
 				if !expected.Deleted {
-					expected.ReplicaVersion += uint64(result.GenerationFloor)
+					expected.ReplicaVersion = raiseVersion(expected.ReplicaVersion, result.GenerationFloor)
 				}
 				require.Equal(t, *expected, state.GetChannelRecord(expected.ID))
 			}
@@ -220,8 +220,8 @@ func TestRegionalDirectoryIsABackupAndLocatesLaterRecordings(t *testing.T) {
 
 	result, state := runRestore(t, options)
 	restored := state.GetChannelRecord("show")
-	show.ReplicaVersion += uint64(result.GenerationFloor)
-	show.EarlierSets[0].ReplicaVersion += uint64(result.GenerationFloor)
+	show.ReplicaVersion = raiseVersion(show.ReplicaVersion, result.GenerationFloor)
+	show.EarlierSets[0].ReplicaVersion = raiseVersion(show.EarlierSets[0].ReplicaVersion, result.GenerationFloor)
 	require.Equal(t, show.ReplicaSet, restored.ReplicaSet)
 	require.Equal(t, show.EarlierSets, restored.EarlierSets)
 	require.True(t, restored.Private)
@@ -236,4 +236,19 @@ func TestRegionalDirectoryIsABackupAndLocatesLaterRecordings(t *testing.T) {
 
 	options.RegionalDirectories, options.AllowRepetition = []string{latestBackup}, true
 	requireRefusal(t, options, "--regional-directory "+latestBackup)
+}
+
+func TestReplacedDirectoryLocatesTheGenerationsThatARestoreDropped(t *testing.T) {
+	options, state := newOptions(t, latestBackup), newDirectory(decodeLogFile(t, latestBackup))
+	path := filepath.Join(t.TempDir(), directory.FileName)
+	require.NoError(t, statefile.Write(path, state.ChangesSince(0)))
+	show := state.GetChannelRecord("show")
+	show.Revision, show.EarlierSets = state.Revision()+1, []cluster.ReplicaSet{show.ReplicaSet}
+	show.Generation++
+	state.Apply(cluster.Update{Revision: show.Revision, Channels: []*cluster.Channel{&show}})
+	require.NoError(t, statefile.Write(path+".replaced-20280301T000000.000Z", state.ChangesSince(0)))
+
+	options.RegionalDirectories = []string{path}
+	_, restored := runRestore(t, options)
+	require.Equal(t, show.Generation, restored.GetChannelRecord("show").Generation)
 }

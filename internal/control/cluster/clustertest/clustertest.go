@@ -67,6 +67,9 @@ func DrawChannel(t *rapid.T) cluster.Channel {
 		ReplicaSet: drawReplicaSet(t), EarlierSets: drawList(t, rapid.Custom(drawReplicaSet), 3), FirstGeneration: rapid.Ptr(rapid.Uint32(), true).Draw(t, "first generation"),
 	}
 	if rapid.Bool().Draw(t, "has deletion") {
+		channel.DeletedHistories = drawList(t, rapid.Custom(func(t *rapid.T) cluster.History {
+			return cluster.History{FirstGeneration: rapid.Uint32().Draw(t, "first generation"), Sets: []cluster.ReplicaSet{drawReplicaSet(t)}}
+		}), 2)
 		channel.LastDeletion = &cluster.Deletion{Generation: rapid.Uint32().Draw(t, "generation"), Time: times.Draw(t, "deleted at"), Replicas: drawList(t, names, 3)}
 	}
 	return channel

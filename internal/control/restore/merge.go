@@ -1,0 +1,97 @@
+package restore
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
+)
+
+// versionFloorShift puts the generation floor above the sum of all earlier floors and a set's changes, and below 2^53.
+const versionFloorShift = 31
+
+// recordCopy is one registry copy's record of a channel.
+type recordCopy struct {
+	*cluster.Channel
+	// state is that copy of the registry.
+	state *cluster.Update
+}
+
+// compareRecords orders two records of one channel ID by age. A record can be ahead of its directory's revision.
+func compareRecords(a, b recordCopy) int {
+	return cmp.Or(compareRestores(*a.state, *b.state), cmp.Compare(a.Revision, b.Revision))
+}
+
+// collectRecords returns the records of states by channel ID, oldest first.
+func collectRecords(states []cluster.Update) map[string][]recordCopy {
+	records := map[string][]recordCopy{}
+	for index, state := range states {
+		for _, channel := range state.Channels {
+			records[channel.ID] = append(records[channel.ID], recordCopy{channel, &states[index]})
+		}
+	}
+	for id, copies := range records {
+		slices.SortStableFunc(copies, compareRecords)
+		records[id] = slices.CompactFunc(copies, func(a, b recordCopy) bool { return compareRecords(a, b) == 0 })
+	}
+	return records
+}
+
+// mergeReplicaSets gives channel every generation that one of copies lists for it, with the set of the newest such copy.
+// No copy has them all: retention drops a generation whose parts a backup has, and a restore drops those after its backup.
+func mergeReplicaSets(channel *cluster.Channel, copies []recordCopy, members *cluster.Members) {
+	firstGeneration, sets := channel.GetFirstGeneration(), map[uint32]cluster.ReplicaSet{}
+	var newestSets []cluster.ReplicaSet
+	for _, record := range copies {
+		for _, history := range record.ListHistories() {
+			if history.FirstGeneration != firstGeneration {
+				continue
+			}
+			newestSets = history.Sets
+			for _, set := range history.Sets {
+				sets[set.Generation] = set
+			}
+		}
+	}
+	generations := slices.Sorted(maps.Keys(sets))
+	channel.ReplicaSet, channel.EarlierSets, channel.FirstGeneration = sets[generations[len(generations)-1]], nil, nil
+	for _, generation := range generations[:len(generations)-1] {
+		set := sets[generation]
+		// No drain has moved a set that the record no longer had. The present replicas search the regional nodes for its history.
+		if isStranded(&set, members) && !slices.ContainsFunc(newestSets, func(listed cluster.ReplicaSet) bool { return listed.Generation == generation }) {
+			set.Replicas, set.ProposedReplicas, set.FormerReplicas = channel.Replicas, nil, nil
+		}
+		channel.EarlierSets = append(channel.EarlierSets, set)
+	}
+	if generations[0] != firstGeneration {
+		channel.FirstGeneration = &firstGeneration
+	}
+}
+
+// isStranded reports whether fewer than two replicas of set are members.
+func isStranded(set *cluster.ReplicaSet, members *cluster.Members) bool {
+	isMissing := func(name string) bool { _, isMember := members.FindNode(name); return !isMember }
+	return len(slices.DeleteFunc(slices.Clone(set.Replicas), isMissing)) < 2
+}
+
+// mergeWithdrawals gives channel the withdrawals of viewers' access in newer.
+func mergeWithdrawals(channel, newer *cluster.Channel) {
+	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
+	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
+}
+
+// raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen, because
+// such a disk refuses an earlier set. The replicas of a set that is newer than their disks search every regional node for its history.
+func raiseReplicaVersions(channel *cluster.Channel, floor uint32) {
+	channel.ReplicaVersion = raiseVersion(channel.ReplicaVersion, floor)
+	for index := range channel.EarlierSets {
+		channel.EarlierSets[index].ReplicaVersion = raiseVersion(channel.EarlierSets[index].ReplicaVersion, floor)
+	}
+}
+
+// raiseVersion returns a version whose high bits are floor, which each restore raises. The low
+// bits count replacements. They rise by floor, so that no replica takes the set for the successor of its own.
+func raiseVersion(version uint64, floor uint32) uint64 {
+	return uint64(floor)<<versionFloorShift | (version+uint64(floor))%(1<<(versionFloorShift-1))
+}
