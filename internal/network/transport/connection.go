@@ -51,6 +51,8 @@ type connection struct {
 	peerName      string
 	local, remote hello
 	route         route
+	// isRedial, which the peer's mutex guards, marks a connection that the process of the previous one has dialed during the present silence.
+	isRedial bool
 	// sendKeys belongs to the peer's goroutine. receiveKeys and opened are guarded by its deliveryMutex.
 	sendKeys, receiveKeys *keySchedule
 	opened                [][]byte
@@ -201,8 +203,10 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 	opened.local.IsDuplicate = t.self.Name < p.name && (p.dialer.hasSentHello || isFresh)
 	// A dialer with another address may be a replaced host, so this node dials the registered one instead. It may also
 	// be a member whose file has an earlier address, which therefore needs an outdated directory or a connected successor to be refused.
-	hasSuccessor := p.connection != nil && p.connection.remote.Incarnation != opened.remote.Incarnation
-	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasSuccessor) {
+	// With equal addresses, only the silence of the connected process shows that the dialer is its successor.
+	hasOtherProcess := p.connection != nil && p.connection.remote.Incarnation != opened.remote.Incarnation
+	if opened.remote.Address != node.PeerAddress && (opened.remote.MembershipRevision > 0 || hasOtherProcess) ||
+		hasOtherProcess && opened.remote.Address == p.connection.remote.Address && (!p.link.IsSilent() || now-p.processConnectedAt < redialSilence) {
 		opened.local.IsDuplicate = true
 		p.link.Watch(now)
 	}
@@ -214,6 +218,7 @@ func (t *Transport) answerHello(ctx context.Context, opened *connection) (err er
 		opened.route.close()
 		return err
 	}
+	opened.isRedial = p.link.IsSilent() && opened.remote.Incarnation == p.dialer.lastHello.Incarnation
 	p.connect(opened, now)
 	return nil
 }

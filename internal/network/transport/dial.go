@@ -46,6 +46,8 @@ type dialState struct {
 	isActive, hasSentHello bool
 	failureCount           int
 	notBefore              time.Duration
+	// endedAt is when the last dial ended.
+	endedAt time.Duration
 	// lastHello is the peer's.
 	lastHello hello
 }
@@ -68,6 +70,9 @@ func (p *peer) findConnectTime() time.Duration {
 		return 0
 	case !p.link.IsSilent():
 		return link.Never
+	case p.connection.isRedial:
+		// The dialer may be a replaced host, whose datagrams and dials must not postpone a dial of the registered address.
+		return max(p.processConnectedAt, p.dialer.endedAt) + redialSilence
 	}
 	return max(p.link.HeardAt(), p.connection.establishedAt) + redialSilence
 }
@@ -88,7 +93,7 @@ func (p *peer) startDial(startedAt time.Duration) {
 		err := p.dial(node)
 		p.mutex.Lock()
 		defer p.unlock(t.clock.Monotonic())
-		p.dialer.isActive, p.dialer.hasSentHello = false, false
+		p.dialer.isActive, p.dialer.hasSentHello, p.dialer.endedAt = false, false, t.clock.Monotonic()
 		if p.dialer.backOff(startedAt); err == nil || errors.Is(err, errDuplicate) || p.connection != nil {
 			return
 		}

@@ -1,6 +1,8 @@
 package transport_test
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/system/periodic"
 )
 
 func startRegionalPair(t *testing.T) *servicetest.Cluster {
@@ -22,8 +25,13 @@ func startRegionalPair(t *testing.T) *servicetest.Cluster {
 
 // startWithOtherAddress runs a transport of the node called name on listener, and announces an address that is not the registered one.
 func startWithOtherAddress(t *testing.T, nodes *servicetest.Cluster, name string, listener net.Listener) *transport.Transport {
+	return startWithAddress(t, nodes, name, servicetest.ReserveAddress(t), listener)
+}
+
+// startWithAddress runs a transport of the node called name on listener, and announces address.
+func startWithAddress(t *testing.T, nodes *servicetest.Cluster, name, address string, listener net.Listener) *transport.Transport {
 	self := nodes.Node(name).Self
-	self.PeerAddress = servicetest.ReserveAddress(t)
+	self.PeerAddress = address
 	started, err := transport.New(transport.Options{
 		Self: self, Directory: cluster.NewDirectory(nodes.Membership), Identity: nodes.Node(name).Identity, Listener: listener, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -59,4 +67,45 @@ func TestRemovedNodeIsSilent(t *testing.T) {
 	require.Eventually(t, func() bool { return node.Transport.Peer("b").Alive }, time.Minute, time.Millisecond)
 	node.Directory.Apply(cluster.Update{MembershipRevision: 2, Membership: &cluster.Membership{Nodes: []cluster.Node{node.Self}, RemovedNodes: []string{"b"}}})
 	require.True(t, node.Transport.Peer("b").Silent)
+}
+
+// startReplacedHost runs a second process of the node called name, to which the registered address does not lead. It keeps dialing peer.
+func startReplacedHost(t *testing.T, nodes *servicetest.Cluster, name, peer string, hasSameAddress bool) *transport.Transport {
+	listener, err := net.Listen("tcp", servicetest.ReserveAddress(t))
+	require.NoError(t, err)
+	address := listener.Addr().String()
+	if hasSameAddress {
+		address = nodes.Node(name).Self.PeerAddress
+	}
+	replaced := startWithAddress(t, nodes, name, address, listener)
+	var group sync.WaitGroup
+	group.Go(func() { periodic.Run(t.Context(), 10*time.Millisecond, func() { replaced.Peer(peer) }) })
+	t.Cleanup(group.Wait)
+	return replaced
+}
+
+// The replaced host connects first. Its successor never dials.
+func TestLinkMovesFromAReplacedHostToItsSuccessorAndStays(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		for _, hasSameAddress := range []bool{false, true} {
+			t.Run(fmt.Sprint("replaced ", names[0], ", same address ", hasSameAddress), func(t *testing.T) {
+				t.Parallel()
+				nodes, name := startRegionalPair(t), names[0]
+				observer := nodes.Node(names[1]).Transport
+				transport.Serve(nodes.Node(name).Transport, "ping", func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+				messages := collectMessages(nodes.Node(names[1]))
+				startReplacedHost(t, nodes, name, names[1], hasSameAddress).Send(names[1], transport.Message{Kind: testKind, Class: transport.Control})
+				receive(t, messages)
+				require.Eventually(t, func() bool {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					_, err := transport.Call[struct{}, struct{}](ctx, observer, name, "ping", struct{}{})
+					return err == nil
+				}, 2*testTimeout, 10*pollPeriod)
+				incarnation := observer.Peer(name).Incarnation
+				require.Never(t, func() bool { return observer.Peer(name).Incarnation != incarnation }, 4*time.Second, pollPeriod)
+			})
+		}
+	}
 }

@@ -32,6 +32,8 @@ type peer struct {
 	wakeAt, usedAt time.Duration
 	// connectedAt is when the latest connection was established, even if it has ended.
 	connectedAt time.Duration
+	// processConnectedAt is when the process of that connection first connected.
+	processConnectedAt time.Duration
 	// collected is what the metrics have counted.
 	collected link.Counters
 	isClosed  bool
@@ -110,6 +112,9 @@ func (p *peer) runTimers() bool {
 		p.members = members
 		p.link.SetCeiling(findCeiling(members, t.self, p.name))
 	}
+	if p.connection != nil && !p.link.IsSilent() {
+		p.connection.isRedial = false
+	}
 	if now >= p.findDialTime(now) {
 		p.startDial(now)
 	}
@@ -146,6 +151,9 @@ func (p *peer) connect(opened *connection, now time.Duration) {
 	}
 	if p.connection != nil {
 		p.disconnect()
+	}
+	if opened.remote.Incarnation != p.dialer.lastHello.Incarnation {
+		p.processConnectedAt = now
 	}
 	p.connection, p.connectedAt, opened.peer, opened.establishedAt = opened, now, p, now
 	p.dialer.failureCount, p.dialer.lastHello = 0, opened.remote
