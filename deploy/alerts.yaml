@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has stored parts that fail their checksum."}
       - alert: LivedgeRegistryHasNoLeader
-        expr: sum(livedge_registry_leader) < 1
+        expr: absent(livedge_registry_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Channels cannot be created or changed. Live channels go on."}

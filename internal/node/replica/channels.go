@@ -257,7 +257,7 @@ func (s *Service) getStatus(stream replication.StreamID) (status replication.Sta
 
 // streamCounts sums the status of the streams in which this node has a replica index.
 type streamCounts struct {
-	catchingUp, noQuorum, repairing, healthy int
+	catchingUp, noQuorum, repairing, missingCopy, healthy int
 	// blocked counts those of noQuorum in which this node has not caught up. Earlier generations need no quorum.
 	blocked, pendingSlots int
 }
@@ -274,6 +274,8 @@ func (s *Service) countStreams() (counts streamCounts) {
 			counts.catchingUp++
 		case !status.Repaired || !s.store.IsScrubbed() || !s.isChannelRepaired(stream.Channel):
 			counts.repairing++
+		case status.HasLostPeer:
+			counts.missingCopy++
 		default:
 			counts.healthy++
 		}

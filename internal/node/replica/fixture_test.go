@@ -183,7 +183,7 @@ func (f *fixture) waitUntilRepaired(name string) {
 		service.mutex.Lock()
 		defer service.unlock()
 		counts := service.countStreams()
-		return counts.healthy > 0 && counts.repairing+counts.catchingUp+counts.noQuorum == 0
+		return counts.healthy+counts.missingCopy > 0 && counts.repairing+counts.catchingUp+counts.noQuorum == 0
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 var (
 	streamsMetric = prometheus.NewDesc("livedge_replica_streams",
-		"Streams in which this node has a replica index, by state: healthy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
+		"Streams in which this node has a replica index, by state: healthy, missing_copy, repairing, catching_up or no_quorum.", []string{"state"}, nil)
 	originsMetric   = prometheus.NewDesc("livedge_replica_origins", "Channels of which this node is the origin.", nil, nil)
 	unsavedMetric   = prometheus.NewDesc("livedge_replica_unsaved_parts", "Parts held here that are not known to be saved.", nil, nil)
 	shedMetric      = prometheus.NewDesc("livedge_replica_shed_renditions", "Top renditions that this node's hosts withhold because it lacks CPU time.", nil, nil)
@@ -113,6 +113,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	addGauge(streamsMetric, float64(counts.healthy), "healthy")
+	addGauge(streamsMetric, float64(counts.missingCopy), "missing_copy")
 	addGauge(streamsMetric, float64(counts.repairing), "repairing")
 	addGauge(streamsMetric, float64(counts.catchingUp), "catching_up")
 	addGauge(streamsMetric, float64(counts.noQuorum), "no_quorum")

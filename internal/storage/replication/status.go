@@ -32,6 +32,8 @@ type Status struct {
 	// QuorumLost reports that fewer than two replicas seem able to vote, and that
 	// the others cannot catch up.
 	QuorumLost bool
+	// HasLostPeer reports that another replica is lost, and has no successor yet.
+	HasLostPeer bool
 
 	// Epoch is the replica's promise. Origin owns it, unless it is known to have
 	// resigned or is silent: then Origin is empty.
@@ -65,7 +67,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		return Status{}
 	}
 	status := Status{
-		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(),
+		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(), HasLostPeer: s.hasLostPeer(),
 		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsRecoverySnapshot: s.awaitsRecoverySnapshot(), HasRecoverySnapshot: s.recoverySnapshot != nil,
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount, OriginStartCount: s.originStartCount,
 		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: len(s.log.pending),
