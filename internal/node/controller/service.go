@@ -42,6 +42,7 @@ func New(env *service.Environment) (*Service, error) {
 	transport.Serve(env.Transport, methodQuery, s.answerQuery)
 	transport.Serve(env.Transport, methodCopyEvents, s.timeline.serveCopy)
 	transport.Serve(env.Transport, methodListEvents, s.timeline.serveList)
+	env.Ready("timeline", s.timeline.checkLoaded)
 	env.Admin.HandleFunc("GET /debug/placement/problem", s.serveProblem)
 	return s, nil
 }

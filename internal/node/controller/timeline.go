@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
@@ -80,6 +82,8 @@ type storedEvent struct {
 type timeline struct {
 	// incarnation tells the other controllers that this process has restarted.
 	incarnation string
+	// isLoaded is set once a copy has arrived, or the first call of every other controller has failed.
+	isLoaded atomic.Bool
 
 	mutex    sync.Mutex // guards the fields below
 	sequence uint64
@@ -200,7 +204,7 @@ func (t *timeline) copyFromPeers(ctx context.Context, env *service.Environment) 
 	defer copies.Wait()
 	// A position is out of its channel during a copy.
 	positions := map[string]chan copyPosition{}
-	periodic.Run(ctx, copyInterval, func() {
+	startCopies := func(group *sync.WaitGroup) {
 		for _, peer := range env.Directory.Members().WithRole(cluster.RoleController) {
 			if peer.Name == env.Self.Name {
 				continue
@@ -212,11 +216,23 @@ func (t *timeline) copyFromPeers(ctx context.Context, env *service.Environment) 
 			select {
 			case position := <-positions[peer.Name]:
 				next := positions[peer.Name]
-				copies.Go(func() { next <- t.copyFromPeer(ctx, env, peer.Name, position) })
+				group.Go(func() { next <- t.copyFromPeer(ctx, env, peer.Name, position) })
 			default:
 			}
 		}
-	})
+	}
+	var firstCopies sync.WaitGroup
+	startCopies(&firstCopies)
+	copies.Go(func() { firstCopies.Wait(); t.isLoaded.Store(true) })
+	periodic.Run(ctx, copyInterval, func() { startCopies(&copies) })
+}
+
+// checkLoaded keeps a rolling restart from stopping the last controller that has the events.
+func (t *timeline) checkLoaded() error {
+	if !t.isLoaded.Load() {
+		return errors.New("copying the timeline from the other controllers")
+	}
+	return nil
 }
 
 // copyFromPeer returns the position for the next copy.
@@ -228,6 +244,7 @@ func (t *timeline) copyFromPeer(ctx context.Context, env *service.Environment, p
 		return position
 	}
 	t.storeCopies(response.Events)
+	t.isLoaded.Store(true)
 	return response.Position
 }
 
