@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -33,7 +34,7 @@ func (f *apiFlags) connect() (*launcher.Description, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &attached.Description, nil
+		return &attached.Description, attached.SelectRunningAPI(context.Background())
 	}
 	url, token := cmp.Or(f.url, os.Getenv("LIVEDGE_API_URL")), os.Getenv("LIVEDGE_API_TOKEN")
 	if f.tokenFile != "" {

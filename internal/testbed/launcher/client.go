@@ -31,15 +31,19 @@ func (e *StatusError) Error() string {
 // CallAPI sends request, unless it is nil, as JSON to path on the management
 // API, and decodes the answer into response, unless it is nil.
 func (d *Description) CallAPI(ctx context.Context, method, path string, request, response any) error {
-	client := httpClient
-	if strings.HasPrefix(d.APIURL, "https:") && d.CAFile != "" {
-		tlsConfig, err := d.LoadTLSConfig()
-		if err != nil {
-			return err
-		}
-		client = &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	client, err := d.buildAPIClient()
+	if err != nil {
+		return err
 	}
 	return callJSON(ctx, client, method, d.APIURL+path, d.APIToken, request, response)
+}
+
+func (d *Description) buildAPIClient() (*http.Client, error) {
+	if !strings.HasPrefix(d.APIURL, "https:") || d.CAFile == "" {
+		return httpClient, nil
+	}
+	tlsConfig, err := d.LoadTLSConfig()
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}, err
 }
 
 // ChannelRequest is the body of POST /v1/channels. Only ID is required.
