@@ -107,11 +107,18 @@ func (s *Server) requireDistinctRegions(membership *cluster.Membership, node clu
 }
 
 func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
-	var member cluster.Member
+	var member struct {
+		cluster.Member
+		// PublicURL is nil to keep the registered one, which a member.json may not have.
+		PublicURL *string `json:"public_url"`
+	}
 	if err := httpjson.Read(w, r, &member); err != nil {
 		return err
 	}
 	node := member.Node
+	if member.PublicURL != nil {
+		node.PublicURL = *member.PublicURL
+	}
 	if node.Name = cmp.Or(node.Name, r.PathValue("name")); node.Name != r.PathValue("name") {
 		return httpjson.Errorf(http.StatusBadRequest, "name %.80q in the body differs from %.80q in the path", node.Name, r.PathValue("name"))
 	}
@@ -149,6 +156,9 @@ func (s *Server) putNode(w http.ResponseWriter, r *http.Request) error {
 		}
 		// A member.json says nothing about a drain, which only DELETE on its own path ends.
 		node.Draining = member.Draining || membership.Nodes[index].Draining
+		if member.PublicURL == nil {
+			node.PublicURL = membership.Nodes[index].PublicURL
+		}
 		membership.Nodes[index] = node
 		membership.DivideSiteLimits(node.Site, member.SiteLimits)
 		return nil

@@ -123,11 +123,19 @@ func Write(options Options) (*Deployment, error) {
 	if options.AssignPort == nil {
 		options.AssignPort = ports.assignPort
 	}
+	previous, err := readPreviousMembers(options.Directory)
+	if err != nil {
+		return nil, err
+	}
 	membership := cluster.Membership{RoundTrips: options.RoundTrips}
 	for _, node := range assignAddresses(options.Nodes, options.AssignPort) {
 		if options.SeparateMachines {
 			node.APIURL = strings.Replace(node.APIURL, "http:", "https:", 1)
 			node.IngestURL = strings.Replace(node.IngestURL, "http:", "https:", 1)
+		}
+		// The topology has no public_url, so an operator sets it in the members file.
+		if kept, isKept := previous.FindNode(node.Name); isKept && node.PublicURL == "" {
+			node.PublicURL = kept.PublicURL
 		}
 		deployment.Nodes = append(deployment.Nodes, node)
 		membership.Nodes = append(membership.Nodes, node.Node)
@@ -241,15 +249,6 @@ func writeMember(node *Node, limits cluster.SiteLimits, roundTrips []cluster.Rou
 		}
 	}
 	return writeJSON(filepath.Join(filepath.Dir(node.ConfigFile), "member.json"), member)
-}
-
-// ListNodes returns the nodes of layout. Those that an earlier Write to directory put on a host stay there.
-func ListNodes(directory string, layout topology.Topology) ([]topology.Node, error) {
-	var previous cluster.Membership
-	if err := readOptionalJSON(filepath.Join(directory, MembersFile), &previous); err != nil {
-		return nil, err
-	}
-	return layout.AssignNodes(previous.Nodes), nil
 }
 
 // readOptionalJSON leaves target unchanged if path does not exist.

@@ -39,10 +39,10 @@ func (t *Topology) AssignNodes(previous []cluster.Node) []Node {
 			nodes = append(nodes, node)
 		}
 	}
-	for index, region := range t.Regions {
+	registryRegions := t.selectRegistryRegions(previous)
+	for _, region := range t.Regions {
 		template := cluster.Node{Region: region.Name, Site: region.Name}
-		hasVoter := slices.ContainsFunc(previous, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry && node.Region == region.Name })
-		if template.Role = cluster.RoleRegistry; index < t.RegistryNodes || hasVoter && t.hasDefaultRegistryNodes {
+		if template.Role = cluster.RoleRegistry; slices.Contains(registryRegions, region.Name) {
 			appendNodes(template, cluster.SiteLimits{}, 1, region.Hosts)
 		}
 		template.Role = cluster.RoleController
@@ -62,6 +62,33 @@ func (t *Topology) AssignNodes(previous []cluster.Node) []Node {
 		appendNodes(cluster.Node{Role: cluster.RoleEdge, Region: site.Region, Site: site.Name, Capacity: capacity}, limits, site.Nodes, site.Hosts)
 	}
 	return nodes
+}
+
+// selectRegistryRegions returns the regions that have a registry member. Those of previous come before all others.
+func (t *Topology) selectRegistryRegions(previous []cluster.Node) []string {
+	var kept, others []string
+	for _, region := range t.Regions {
+		if slices.ContainsFunc(previous, func(node cluster.Node) bool { return node.Role == cluster.RoleRegistry && node.Region == region.Name }) {
+			kept = append(kept, region.Name)
+		} else {
+			others = append(others, region.Name)
+		}
+	}
+	count := min(t.RegistryNodes, len(t.Regions))
+	if t.hasDefaultRegistryNodes {
+		count = max(count, len(kept))
+	}
+	return append(kept, others...)[:count]
+}
+
+// ListHosts returns the hosts of the region or edge site called name.
+func (t *Topology) ListHosts(name string) []string {
+	if index := slices.IndexFunc(t.Regions, func(region Region) bool { return region.Name == name }); index >= 0 {
+		return t.Regions[index].Hosts
+	} else if index := slices.IndexFunc(t.Sites, func(site Site) bool { return site.Name == name }); index >= 0 {
+		return t.Sites[index].Hosts
+	}
+	return nil
 }
 
 // findHosts returns the host of each of members whose name is prefix and an index, by that index.
