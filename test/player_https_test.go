@@ -80,18 +80,23 @@ func TestPlayerLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
 	assert.Less(t, tab.observe(5*time.Second).findLongestSilence(), 2000.0)
 }
 
-func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
-	edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
-	pageAddress, _ := startNAT(t, strings.TrimPrefix(edgeURL, "https://"))
-	tab.run(chromedp.Navigate("https://" + pageAddress + "/healthz"))
-	evaluate[bool](tab, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
+// playOnAnotherOrigin plays the channel "show" from edgeURL, in a page of the edge at pageURL.
+func (b *browser) playOnAnotherOrigin(pageURL, edgeURL string) {
+	b.run(chromedp.Navigate(pageURL + "/healthz"))
+	evaluate[bool](b, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
 			document.body.innerHTML = "<video></video><p></p>";
 			const player = new Player(document.querySelector("video"), { edgeUrls: [%q] });
 			player.on("statechange", ({ state }) => { document.querySelector("p").textContent = state; });
 			player.load("show");
 		}) && true`, edgeURL))
 	// The state is "playing" before the silence of the join has ended.
-	tab.waitForVideo(time.Now(), 30)
+	b.waitForVideo(time.Now(), 30)
+}
+
+func TestPlayerOnAnotherOriginLeavesASilentHTTP2ConnectionToItsOnlyEdge(t *testing.T) {
+	edgeURL, tab, dropConnections := startEdgeBehindNAT(t)
+	pageAddress, _ := startNAT(t, strings.TrimPrefix(edgeURL, "https://"))
+	tab.playOnAnotherOrigin("https://"+pageAddress, edgeURL)
 	for range 2 {
 		droppedAt := time.Now()
 		dropConnections()
