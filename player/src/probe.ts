@@ -15,7 +15,7 @@ export async function probeLink(source: ChannelSource, url: string, total: Trans
   limitSignal(source.signal, PROBE_TIMEOUT + (usesWebSocket ? 5 : 2) * source.clock.roundTrip).onabort = () => controller.abort();
   const fetchResponse = () => fetchOk(url, request);
   // Without a query, the edge would wait for one.
-  const response = await (usesWebSocket ? fetchOverWebSocket(url, "probe", request, fetchResponse) : fetchResponse());
+  const response = await (usesWebSocket ? fetchOverWebSocket(url, "probe", request, fetchResponse, true) : fetchResponse());
   const meter = new TransferMeter(total, ({ duration }) => duration > PROBE_TIMEOUT && controller.abort());
   return (await meter.readTransfer(response)).transfer;
 }

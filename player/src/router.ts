@@ -4,7 +4,7 @@ import type { AudioReceiver } from "./audio-receiver.js";
 import { fetchUncached, markConnectionBlocked } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
-import type { PathMonitor } from "./path.js";
+import { type PathMonitor, REQUEST_ROUND_TRIPS } from "./path.js";
 import type { Edge } from "./protocol.js";
 import type { EdgeState, Stream } from "./stream.js";
 import type { VideoReceiver } from "./video-receiver.js";
@@ -44,6 +44,7 @@ export interface RouterHost {
   readonly hasHeartbeats: boolean;
   /** When any response last delivered bytes. */
   readonly readTime: number;
+  readonly roundTrip: number;
   readonly ladder: Pick<Ladder, "isConstrained">;
   readonly path: Readonly<Pick<PathMonitor, "isBehind">>;
   openStream(now: number, edge: Edge, tracks: StreamTracks, role: Stream["role"]): Stream;
@@ -222,9 +223,12 @@ export class Router {
     const active = this.streams.filter(({ role }) => role === "active");
     const audio = active.find(({ hasAudio }) => hasAudio);
     const audioSilence = now - (audio?.meter.readTime ?? now);
-    if (audio?.state && audioSilence >= SILENCE_TIMEOUT) markConnectionBlocked(audio.edge.url);
+    // On a congested link, a request that is about to be answered is sooner than its replacement.
+    const answerTimeout = ANSWER_TIMEOUT + (host.ladder.isConstrained(now) ? REQUEST_ROUND_TRIPS * host.roundTrip : 0);
+    if (audio && !audio.hasOwnConnection && audioSilence >= SILENCE_TIMEOUT + (audio.state ? 0 : 2 * host.roundTrip))
+      markConnectionBlocked(audio.edge.url);
     if (this.#resetBlockedConnection(now, audioSilence)) return;
-    if (audio && audioSilence >= (audio.state ? OUTAGE_TIMEOUT : ANSWER_TIMEOUT)) {
+    if (audio && audioSilence >= (audio.state ? OUTAGE_TIMEOUT : answerTimeout)) {
       // If nothing at all arrives, the last mile may be at fault, and the hedges try the other edges.
       this.isInOutage = now - this.host.readTime >= ANSWER_TIMEOUT;
       if (this.isInOutage) this.closeStreams(({ role }) => role !== "hedge");
@@ -232,7 +236,7 @@ export class Router {
       return;
     }
     this.closeStreams(
-      ({ role, roleTime, state }) => role === "hedge" && now - roleTime >= (state ? HEDGE_TIMEOUT : ANSWER_TIMEOUT),
+      ({ role, roleTime, state }) => role === "hedge" && now - roleTime >= (state ? HEDGE_TIMEOUT : answerTimeout),
     );
     if (!audio) return;
     const target = this.#hedger.selectTarget(now, {

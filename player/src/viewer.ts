@@ -100,6 +100,10 @@ export class Viewer implements RouterHost {
     return this.protocol !== "hls";
   }
 
+  get roundTrip(): number {
+    return this.#options.source.clock.roundTrip;
+  }
+
   /** The track that the ladder requests, or 0. */
   get selectedVideo(): number {
     const { rendition, lowest } = this.ladder;

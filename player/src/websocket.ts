@@ -3,8 +3,9 @@
 import { fetchUncached } from "./connection.js";
 import { StatusError } from "./stream.js";
 
-/** Covers three round trips of 300 ms. After it, an answer to an ordinary request shows that the path is not at fault. */
+/** After this, a handshake is compared with an ordinary request. It is stuck once handshakes in a row have taken STUCK_RATIO times as long. */
 const SLOW_HANDSHAKE = 1000;
+const STUCK_RATIO = 5;
 /** Covers the 5 s for which Chromium delays a WebSocket after many have failed. */
 const HANDSHAKE_TIMEOUT = 7000;
 /** Covers a session request. */
@@ -28,6 +29,9 @@ const retryTimes = new Map<string, number>();
 /** The last interval before a retry, by origin, until a request has had a WebSocket. */
 const retryIntervals = new Map<string, number>();
 
+/** How long the slow handshakes since the last that opened have taken, by origin. */
+const slowDurations = new Map<string, number>();
+
 function recordFailure(url: string): void {
   const { origin } = new URL(url);
   const interval = Math.min(2 * (retryIntervals.get(origin) ?? MIN_RETRY_INTERVAL / 2), MAX_RETRY_INTERVAL);
@@ -43,7 +47,10 @@ function connect(url: string): Connection {
   const opened = new Promise<WebSocket>((resolve, reject) => {
     const socket = new (frame.contentWindow as Window & typeof globalThis).WebSocket(url.replace(/^http/, "ws"));
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => resolve(socket);
+    socket.onopen = () => {
+      slowDurations.delete(new URL(url).origin);
+      resolve(socket);
+    };
     const fail = () => reject(new Error("the edge did not accept a WebSocket"));
     // A WebSocket that a content security policy blocks has only an error event.
     socket.onerror = socket.onclose = controller.signal.onabort = fail;
@@ -100,12 +107,16 @@ function readMessages(socket: WebSocket, signal: AbortSignal): Response {
   return new Response(new ReadableStream({ start }));
 }
 
-/** Requests url with query over a WebSocket, which stays open until signal aborts. If it cannot open, the result is that of fetchResponse. */
+/**
+ * Requests url with query over a WebSocket, which stays open until signal aborts. If it cannot open, the
+ * result is that of fetchResponse. A request that isOptional waits for a slow handshake instead.
+ */
 export async function fetchOverWebSocket(
   url: string,
   query: string,
   signal: AbortSignal,
   fetchResponse: () => Promise<Response>,
+  isOptional = false,
 ): Promise<Response> {
   signal.throwIfAborted();
   const spare = spares.get(url);
@@ -115,12 +126,17 @@ export async function fetchOverWebSocket(
   let socket: WebSocket | undefined;
   // The comparison outlives this request, whose caller may give up sooner than the handshake does.
   const compareWithFetch = async () => {
+    const [{ origin }, requestTime] = [new URL(url), performance.now()];
     await fetchUncached(url, { method: "HEAD", signal: AbortSignal.timeout(HANDSHAKE_TIMEOUT) });
     if (socket) return;
+    const roundTrip = performance.now() - requestTime;
+    const duration = (slowDurations.get(origin) ?? 0) + SLOW_HANDSHAKE + (signal.aborted ? 0 : roundTrip);
+    slowDurations.set(origin, duration);
+    if (duration < STUCK_RATIO * roundTrip) return;
     if (offersWebSocket(url)) recordFailure(url);
     close();
   };
-  const timer = setTimeout(() => compareWithFetch().catch(() => {}), SLOW_HANDSHAKE);
+  const timer = isOptional ? undefined : setTimeout(() => compareWithFetch().catch(() => {}), SLOW_HANDSHAKE);
   socket = await opened.catch(() => undefined);
   clearTimeout(timer);
   signal.throwIfAborted();

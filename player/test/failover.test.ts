@@ -64,6 +64,7 @@ test("a retired rendition that still plays stays open until a distant keyframe o
     video: { nextIndex: 1, track: 3, time: 0, selectInterimTrack: () => 0 },
     hasHeartbeats: true,
     readTime: 0,
+    roundTrip: 0,
     hasLiveChunks: false,
     ladder: { isConstrained: () => false },
     path: { isBehind: false },

@@ -12,10 +12,10 @@ type Handshake = number | "blocked";
 let originCount = 0;
 
 /** Plays from one HTTPS edge. Each test has its own origin, since failures are remembered for the page. */
-function startPlayer(context: TestContext, handshake: Handshake) {
+function startPlayer(context: TestContext, handshake: Handshake, roundTrip = 25) {
   const { element, advanceTime } = installBrowser(context);
   const edgeUrl = `https://west-1:${++originCount}`;
-  const edges = Object.assign(new MockEdges(), { push: new MockPush(), videoBitrates: [2000, 1000] });
+  const edges = Object.assign(new MockEdges(), { push: new MockPush(), videoBitrates: [2000, 1000], roundTrip });
   const network = { handshake, attemptCount: 0, videoRequests: [] as { isWebSocket: boolean; signal: AbortSignal }[] };
   const request = async (url: string, signal: AbortSignal, isWebSocket: boolean) => {
     if (!url.includes(`:${originCount}/`)) throw new TypeError("network error");
@@ -23,7 +23,7 @@ function startPlayer(context: TestContext, handshake: Handshake) {
     return edges.handleRequest(new URL(url.replace(`:${originCount}/`, "/")), signal);
   };
   context.mock.method(globalThis, "fetch", (url: string, { signal, method }: Request) =>
-    method === "HEAD" ? sleep(25).then(() => new Response()) : request(url, signal, false),
+    method === "HEAD" ? sleep(roundTrip).then(() => new Response()) : request(url, signal, false),
   );
   const createElement = () => {
     const controller = new AbortController();
@@ -77,6 +77,21 @@ for (const handshake of ["blocked", 1800, 4500, 1e9] as const)
     assert.equal(player.status.rung, "v0");
     assert.deepEqual(listOpenVideo(), [true]);
   });
+
+test("a distant viewer keeps a WebSocket that is only as slow as its path", async (context) => {
+  const { network, advanceTime, listOpenVideo } = startPlayer(context, 1950, 400);
+  await advanceTime(1000);
+  network.handshake = 800;
+  await advanceTime(7000);
+  assert.deepEqual(listOpenVideo(), [true]);
+  assert.ok(network.videoRequests.every(({ isWebSocket }) => isWebSocket));
+});
+
+test("a distant viewer leaves WebSockets that never open", async (context) => {
+  const { player, advanceTime } = startPlayer(context, 1e9, 400);
+  await advanceTime(8000);
+  assert.match(player.status.rung, /^v/);
+});
 
 test("blocked WebSockets are tried ever more rarely, and do not interrupt the video", async (context) => {
   const { network, advanceTime } = startPlayer(context, "blocked");
