@@ -1,7 +1,7 @@
 // Decides which streams are open at which edges. client/viewer_{route,hedge,stream}.go
 // follow the same rules and explain each timeout. Times are in ms.
 import type { AudioReceiver } from "./audio-receiver.js";
-import { fetchUncached, markConnectionBlocked } from "./connection.js";
+import { fetchUncached, markConnectionBlocked, usesHttp2 } from "./connection.js";
 import { addJitter, Hedger, type HedgeTarget, replacesServingEdge, SILENCE_TIMEOUT } from "./failover.js";
 import type { Ladder } from "./ladder.js";
 import { type PathMonitor, REQUEST_ROUND_TRIPS } from "./path.js";
@@ -164,7 +164,10 @@ export class Router {
       const interimVideo = stream || tracks.hasAudio ? 0 : host.video.selectInterimTrack(now, tracks.video);
       if (interimVideo)
         this.#open(now, this.edge, { hasAudio: false, video: interimVideo, maxVideo: 0 }, "retired").isInterim = true;
-      stream ??= this.#open(now, this.edge, tracks, "active");
+      if (!stream) {
+        stream = this.#open(now, this.edge, tracks, "active");
+        if (tracks.isWhole) this.#closeSharedAudio(stream);
+      }
       stream.role = "active";
       hasAudio ||= tracks.hasAudio && stream.nextAudio >= host.audio.nextIndex && stream.audioEnd >= host.audio.timelyEnd;
       hasVideo ||= tracks.video > 0 && tracks.video === host.video.track && stream.nextVideo >= host.video.nextIndex;
@@ -184,6 +187,18 @@ export class Router {
       const since = awaitsKeyframe ? Math.max(stream.roleTime, host.video.time) : stream.roleTime;
       return stream.role === "retired" && (isReplaced || now - since > MAX_RETIRED_DURATION);
     });
+  }
+
+  /**
+   * A link that is too slow for video may not carry two copies of the audio. Over HTTP/2 none is
+   * needed: the request of successor and the cancellation of the others reach the edge together.
+   */
+  #closeSharedAudio(successor: Stream): void {
+    if (successor.hasOwnConnection || !usesHttp2(successor.edge.url)) return;
+    this.closeStreams(
+      ({ role, video, edge, hasOwnConnection }) =>
+        role === "retired" && !video && edge.url === successor.edge.url && !hasOwnConnection,
+    );
   }
 
   /** Precedes each round of checks. */
