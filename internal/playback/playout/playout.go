@@ -440,7 +440,7 @@ func (b *Buffer) beginPart(position time.Duration) {
 	if b.delay > b.maxDelay {
 		first, _ := b.findTargetPosition(b.clock, b.Pacer.Target())
 		gain := b.audio[first].Captured - b.audio[0].Captured
-		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 && !(b.isLate && b.needsLateTarget()) {
+		if gain >= minSkip || b.delay-gain <= b.maxDelay && first > 0 && (!b.isLate || !b.needsLateTarget()) {
 			b.output.Skip(b.audio[0].Index, b.audio[first-1].Index)
 			b.audio = slices.Delete(b.audio, 0, first)
 			b.position, b.delay = b.audio[0].Start, b.clock-b.audio[0].Captured
