@@ -51,6 +51,9 @@ func (n *node) addAPI() error {
 		return err
 	}
 	n.services = append(n.services, server.Run)
+	if n.env.Self.Role == cluster.RoleRegistry {
+		n.services = append(n.services, server.NewRevocationRecorder())
+	}
 	return nil
 }
 

@@ -50,7 +50,7 @@ func mergeRoundTrips(current, changes []cluster.RoundTrip) []cluster.RoundTrip {
 // requireCurrentSecrets fails unless this node accepts every secret of fingerprints.
 // init cannot see a rotation that was made only on the hosts, so its output is checked here.
 func (s *Server) requireCurrentSecrets(fingerprints []string) error {
-	current := slices.Concat(s.apiTokens.ListFingerprints(), s.playbackKeys.ListFingerprints())
+	current := s.listSecretFingerprints()
 	if slices.ContainsFunc(fingerprints, func(fingerprint string) bool { return !slices.Contains(current, fingerprint) }) {
 		return httpjson.Errorf(http.StatusConflict, "secret_fingerprints lists an API token or playback key that node %q does not accept, and that may be revoked: "+
 			"make api-token and playback-key the same on the hosts and in the output directory of init, and run init again", s.env.Self.Name)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -52,6 +53,27 @@ func loadOrCreateSecrets(directory string) (map[string][]string, error) {
 		}
 	}
 	return fingerprints, nil
+}
+
+// RequireUnrevokedSecrets returns an error if a secret file in directory has a secret with one of the fingerprints revoked.
+func RequireUnrevokedSecrets(directory string, revoked []string) error {
+	for name, computeFingerprints := range fingerprintFunctions {
+		path := filepath.Join(directory, name)
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		fingerprints, err := computeFingerprints(path, content)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(fingerprints, func(fingerprint string) bool { return slices.Contains(revoked, fingerprint) }) {
+			return fmt.Errorf("%s has a secret that the cluster has revoked: replace the file with the current one or with new secrets, run \"livedge init\" and copy it to the hosts", path)
+		}
+	}
+	return nil
 }
 
 // ReadAPIToken returns the token that a client uses from the API token file at path.

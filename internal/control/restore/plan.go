@@ -116,6 +116,10 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		Revision: revision, Membership: &membership, MembershipRevision: revision, Channels: channels,
 		Settings: []cluster.Setting{registry.NewGenerationFloor(result.GenerationFloor, revision)},
 	})
+	if revoked := newDirectory(cluster.Update{Settings: newest.Settings}).FindSetting(cluster.RevokedSecretsSettingKey); revoked.Value != nil {
+		revoked.Revision = revision
+		state.Apply(cluster.Update{Settings: []cluster.Setting{revoked}})
+	}
 	for _, channel := range newest.Channels {
 		if _, isRestored := state.FindChannel(channel.ID); !isRestored && !channel.Deleted {
 			result.DroppedChannels = append(result.DroppedChannels, channel.ID)

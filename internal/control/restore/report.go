@@ -55,7 +55,8 @@ func (r *Result) FormatReport() string {
 	}
 	report.WriteString("- Ends and deletions of channels.\n" +
 		"- Drains and removals of nodes: a node that members.json lists is a member again.\n" +
-		"- Changes to the webhook, its secret and placement.\n")
+		"- Changes to the webhook, its secret and placement.\n" +
+		"- Rotations of api-token, playback-key and ca.pem, if the state directory is from a backup too.\n")
 	if !r.HasRegionalDirectory {
 		report.WriteString("\nIf a regional node's disk has survived, run this again with --again and --regional-directory before you\n" +
 			"start the nodes. That keeps later withdrawals of access, and the recordings of later generations.\n")

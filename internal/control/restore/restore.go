@@ -63,6 +63,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.BackupFile, err)
 	}
+	revoked := newDirectory(cluster.Update{Settings: state.Settings}).FindSetting(cluster.RevokedSecretsSettingKey)
+	if err := provision.RequireUnrevokedSecrets(options.StateDirectory, cluster.ListRevokedSecrets(revoked.Value)); err != nil {
+		return nil, err
+	}
 	if err := requireStoppedNodes(ctx, in.members.Nodes); err != nil {
 		return nil, err
 	}

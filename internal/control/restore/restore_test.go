@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/auth"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/provision"
 	"github.com/sobel-market/livedge/internal/control/topology"
@@ -251,4 +252,24 @@ func TestReplacedDirectoryLocatesTheGenerationsThatARestoreDropped(t *testing.T)
 	options.RegionalDirectories = []string{path}
 	_, restored := runRestore(t, options)
 	require.Equal(t, show.Generation, restored.GetChannelRecord("show").Generation)
+}
+
+func TestStateDirectoryWithARevokedSecretIsRefused(t *testing.T) {
+	options, newer := newOptions(t, latestBackup), newDirectory(decodeLogFile(t, latestBackup))
+	tokenPath := filepath.Join(options.StateDirectory, provision.APITokenFile)
+	original, err := os.ReadFile(tokenPath)
+	require.NoError(t, err)
+	fingerprints, err := auth.FingerprintAPITokens(tokenPath, original)
+	require.NoError(t, err)
+	value, err := json.Marshal(fingerprints)
+	require.NoError(t, err)
+	revision := newer.Revision() + 1
+	newer.Apply(cluster.Update{Revision: revision, Settings: []cluster.Setting{{Key: cluster.RevokedSecretsSettingKey, Revision: revision, Value: value}}})
+	options.RegionalDirectories = []string{filepath.Join(t.TempDir(), directory.FileName)}
+	require.NoError(t, statefile.Write(options.RegionalDirectories[0], newer.ChangesSince(0)))
+	requireRefusal(t, options, tokenPath+" has a secret that the cluster has revoked")
+
+	require.NoError(t, os.WriteFile(tokenPath, []byte("rotated-token-0123456789\n"), 0o600))
+	_, state := runRestore(t, options)
+	require.Equal(t, fingerprints, cluster.ListRevokedSecrets(state.FindSetting(cluster.RevokedSecretsSettingKey).Value))
 }
