@@ -1,0 +1,9 @@
+# Open: after a restore, one stopped regional node refuses bids with an `id`
+
+**Found by** the operator tester, a model. The node had never held the channel, and bids got 503 for five minutes.
+
+**Cause.** Restored replicas search every regional node, and the IDs of the last five minutes are in the generation that they search. A replica cannot tell its intact disk from a copy that predates a move to the stopped node.
+
+**Why it is open.** Skipping the search could save a bid twice. Starting or removing the node ends it. A fix needs proof that a disk is not a copy, such as a file beside `parts` with the promised versions. That has not been tried.
+
+**Test.** `TestRestoreOnIntactDisksNeedsNoUnrelatedNode`, an expected failure.
