@@ -25,6 +25,7 @@ const (
 	methodReadDeleted = "shows.read_deleted.v1"
 	methodList        = "shows.list.v1"
 	methodAudience    = "shows.add_audience.v1"
+	methodHasArchive  = "shows.has_archive.v1"
 	// methodReadFile and methodReadThumbnail return a File.
 	methodReadThumbnail = "shows.read_thumbnail.v1"
 	methodReadFile      = "shows.read_file.v1"
@@ -104,6 +105,7 @@ func (s *Service) serveCalls() {
 	})
 	serve(s, methodListCopies, s.handleListCopies)
 	serve(s, methodReadDeleted, s.handleReadDeleted)
+	serve(s, methodHasArchive, s.handleHasArchive)
 	serve(s, methodAudience, s.handleAudience)
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)

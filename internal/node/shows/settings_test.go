@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +49,25 @@ func TestArchiveDirectoryThatIsNotMountedTakesNoFile(t *testing.T) {
 
 	location = "file://" + t.TempDir()
 	require.NoError(t, putFile(restart("c"), "second"), "a changed setting names a new archive")
+}
+
+func TestNodeWithoutTheSettingLearnsOfTheArchiveFromAReplica(t *testing.T) {
+	running := servicetest.Start(t, servicetest.Options{
+		Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}, {Name: "b", Role: cluster.RoleRegional, Region: "b"}, {Name: "api", Role: cluster.RoleController, Region: "a"}},
+		Configure: func(node *config.Node) {
+			if node.Name == "b" {
+				node.Archive = "file://" + t.TempDir()
+			}
+		},
+	})
+	for _, name := range []string{"a", "b"} {
+		_, err := New(running.Node(name).Environment, emptyLog{})
+		require.NoError(t, err)
+	}
+	hasArchive := func(replicas ...string) bool {
+		return NewArchiveProbe(running.Node("api").Environment).HasArchive(&cluster.Channel{ReplicaSet: cluster.ReplicaSet{Replicas: replicas}})
+	}
+	// A link that is still being established fails an attempt.
+	require.Eventually(t, func() bool { return hasArchive("a", "b") }, time.Minute, 10*time.Millisecond)
+	require.False(t, hasArchive("a"))
 }

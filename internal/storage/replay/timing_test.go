@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/mpegts"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 	"github.com/sobel-market/livedge/internal/testbed/savedshow"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -282,4 +283,32 @@ func TestSegmentStartsAtAChangeOfTheVideoFormat(t *testing.T) {
 	log.saveHold(1, true)
 	playlist := Listing{Show: log.shows.GetLatest(), SegmentCount: len(log.shows.GetLatest().Timeline.Segments)}.BuildPlaylist(media.TrackVideo0)
 	require.Contains(t, string(playlist), "#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-02T12:00:07.000Z")
+}
+
+func TestPicturesAfterALongPauseFollowNoSlate(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
+		const pause = 14 * time.Second
+		log := newScriptedLog(t)
+		log.startSession(showStart)
+		log.saveEntries(5*entriesPerSecond + 2)
+		for range 2 * entriesPerSecond {
+			record, parts := log.generator.Next()
+			state, err := record.DecodeOriginState()
+			require.NoError(t, err)
+			for _, part := range state.Parts {
+				for index := range part.DecodeTimes {
+					part.DecodeTimes[index] += pause
+				}
+			}
+			state.Offset -= pause
+			record.OriginState, record.Entry.CaptureTime = state.Encode(), record.Entry.CaptureTime.Add(pause)
+			log.saveRecord(record, parts, "1")
+		}
+		log.saveHold(1, true)
+		pictures, _ := log.readReplay(log.shows.GetLatest())
+		require.Equal(t, log.pictureCount, len(listHostPictures(pictures)))
+		for index, picture := range pictures[1:] {
+			require.False(t, picture.session != "" && !picture.isKeyframe && pictures[index].session == "", "the picture at %s depends on a slate", picture.offset)
+		}
+	})
 }

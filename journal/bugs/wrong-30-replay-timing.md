@@ -1,0 +1,22 @@
+# WRONG-30 and LOSS-41: replays misplaced bids and gaps, and lost a frame
+
+**Found by** the archive, record, field and follow-up testers, all models.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| One host replaced another | Times became positions by the segment's start alone | They go through the nearest frames, those of the entry's session first | `TestReplayHasEachPictureWithItsBidsAndGaps` |
+| Bids came during a hold, and the host returned with media of that time | The new session started after the last bid | It starts at its capture time, after the last frame | The same |
+| A pause spanned whole segments | They had no tracks, and so no gaps | They take the tracks from before the pause | The same |
+| Late frames moved the show's start | Only the first segment was revised | All are | `TestBidsStayAtTheirPicturesWhenLateFramesMoveTheStart` |
+| A host returned after its show had ended | The next show started 1 s before its first frame | It starts at the first keyframe, if that comes within 12 s | `TestShowAfterAnOutageOfItsHostStartsAtAKeyframe` |
+| The picture size changed | Only an audio format started a segment | A video format does too, with a discontinuity | `TestSegmentStartsAtAChangeOfTheVideoFormat` |
+| A pause lasted over 7 minutes (LOSS-41) | The catalog limited the jump, and the builder did not | The limit includes the time that has passed | `TestFirstFramesAfterAPauseOfOverSevenMinutesAreInTheReplay` |
+
+The review proposed converting through `Periods`. A period has only its latest capture offset, which drifts over a long show, so the runs of the segment are used. It also proposed that only frames move the end, but a show that ends on hold must last until its last bid.
+
+**Cost.** A timeline has a `rule_version`, and a show of an earlier release keeps its boundaries. A moved start rewrites the segments that have events.
+
+## Open
+
+- **Pictures after a long pause follow a slate**, and cannot be decoded until the next keyframe (`TestPicturesAfterALongPauseFollowNoSlate`). Segments without video were tried in place of the slate: with 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run. Dropping those pictures loses acknowledged frames, and repeating their keyframe's group has them twice. What is left to try is a skipped picture, encoded for the host's own parameter sets.
+- **A link into a replay with open GOPs or intra refresh does not play** in Chromium (`TestReplayWithOpenGOPsPlaysFromALink`, `TestReplayWithIntraRefreshPlaysFromALink`). Such a stream can have no IDR picture after its first, so no choice of boundaries helps. No fix was tried.
