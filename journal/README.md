@@ -37,6 +37,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Clocks and retention](clocks-and-retention.md) | Each region has one vote on cluster time |
 | [Bulk repair](bulk-repair.md) | Ranges from all peers, paced by their effect on live media. Full payload missed the target |
 | [Replay and the archive](replay-and-archive.md) | A fold over the log gives shows and segments, in MPEG-TS because ffmpeg 5.1 cannot seek in fMP4 |
+| [The archive only grows](archive-only-grows.md) | Writers compare content, recover entries from the source files, and split a show that two logs continue |
 
 ## Links and distribution
 

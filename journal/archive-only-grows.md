@@ -32,7 +32,7 @@ Only the last was built. The others failed on paper.
 
 ## Wrong guesses
 
-The simulation found the first five, and a real cluster the last.
+The simulation found the first five, and real clusters the last two.
 
 1. A replica that helped stopped as soon as its memory had no work, before its checkpoint, so the cataloger never learned that the show was complete.
 2. "Not stalled" was taken for progress, but a cataloger that was away for all of a deleted channel's life knows of no work.
@@ -40,6 +40,7 @@ The simulation found the first five, and a real cluster the last.
 4. A closed show read the other cluster's timeline, which skipped its own later entries. The file now keeps both versions.
 5. A cataloger that returned after the others had expired a show's end scanned its old catalog. Scans now confirm the log's end.
 6. The model's full disk refused only catalogs. A real one takes no entries either, so the cataloger saw nothing for 35 s, and the others' small disks evicted 2 s of media (3 of 3 runs). The model now has that, and a cataloger reads a silent running show from the other replicas.
+7. The scan after the log's end followed a running show for ever: each answer named the show's end, and the next call found it longer. In a soak, over ten range requests timed out after 25 s. The scan now ends at the latest show.
 
 ## Cost
 

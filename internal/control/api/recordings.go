@@ -43,7 +43,7 @@ func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection re
 
 // openStore returns the saved media of channel for one request.
 func (s *Server) openStore(channel *cluster.Channel) recording.Store {
-	if s.env.Config.Archive == "" {
+	if !s.archiveProbe.HasArchive(channel) {
 		return s.parts
 	}
 	return shows.NewArchiveReader(s.env, channel, s.parts)

@@ -21,6 +21,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
 
@@ -29,6 +30,7 @@ type Server struct {
 	env          *service.Environment
 	registry     *registry.Client
 	parts        *replica.Reader
+	archiveProbe *shows.ArchiveProbe
 	recordings   *recording.Limiter
 	spool        *recording.Spool
 	downloads    downloads
@@ -41,7 +43,7 @@ type Server struct {
 
 // New binds the node's APIURL.
 func New(env *service.Environment, registryClient *registry.Client) (*Server, error) {
-	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env)}
+	s := &Server{env: env, registry: registryClient, parts: replica.NewReader(env), archiveProbe: shows.NewArchiveProbe(env)}
 	s.recordings, s.spool, s.downloads = recording.NewLimiter(), recording.NewSpool(env.Config.DataDirectory), newDownloads()
 	var err error
 	if s.apiTokens, err = auth.LoadAPITokens(env.Config.APITokenFile); err != nil {

@@ -53,6 +53,7 @@ var Permissions = transport.Permissions{
 		"shows.list_copies.v1":       regionalRoles,
 		"shows.read_deleted.v1":      regionalRoles,
 		"shows.list.v1":              apiRoles,
+		"shows.has_archive.v1":       apiRoles,
 		"shows.add_audience.v1":      mediaRoles,
 		"shows.read_file.v1":         edgeRoles,
 		"shows.read_thumbnail.v1":    edgeRoles,

@@ -191,8 +191,11 @@ func (r *ArchiveReader) scanArchive(ctx context.Context, request scanRequest, yi
 				break
 			}
 			entry := &record.Entry
+			if !request.To.IsZero() && !entry.CaptureTime.Before(request.To) {
+				continue
+			}
 			r.archivedEnd.Store(max(r.archivedEnd.Load(), entry.Index+1))
-			if (request.To.IsZero() || entry.CaptureTime.Before(request.To)) && entry.CaptureTime.Add(entry.Duration).After(request.From) && !yield(record, nil) {
+			if entry.CaptureTime.Add(entry.Duration).After(request.From) && !yield(record, nil) {
 				return false
 			}
 		}

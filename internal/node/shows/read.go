@@ -204,6 +204,12 @@ type scanRequest struct {
 func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records [][]byte, next uint64, _ error) {
 	var segments []archivedSegment
 	next = request.Next
+	var latestID string
+	c.update(func() {
+		if latest := c.catalog.GetLatest(); latest != nil {
+			latestID = latest.ID
+		}
+	})
 	err := c.visitShow(ctx, func(show *catalog.Show) bool {
 		return show.Next > request.First && show.First < request.Next && !show.LastIndexTime.Before(request.From) && (request.To.IsZero() || show.Start.Before(request.To))
 	}, func(show *catalog.Show) {
@@ -216,7 +222,10 @@ func (c *channel) scanArchive(ctx context.Context, request scanRequest) (records
 		}
 		earlierCount := sort.Search(len(timeline.Segments), func(index int) bool { return timeline.Segments[index].Time.Add(maxEntryDistance).After(request.From) })
 		first := max(request.First, show.First, min(max(timeline.Segments[max(earlierCount-1, 0)].FirstIndex, 1), show.Next)-1)
-		next = show.Next
+		// No entry follows the latest show, although it can grow before the caller asks again.
+		if next = show.Next; show.ID == latestID {
+			next = request.Next
+		}
 		for number := max(timeline.FindSegmentOfEntry(first), timeline.FirstNumber); timeline.FindSegment(number) != nil; number++ {
 			segment := timeline.FindSegment(number)
 			if segment.FirstIndex >= request.Next || !request.To.IsZero() && segment.Time.Sub(request.To) > maxEntryDistance {

@@ -3,6 +3,7 @@ package shows
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -298,4 +299,19 @@ func TestArchiveKeepsUpWhileTheDiskOfTheCatalogerIsFull(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Otherwise the caller would ask again for the entries that were saved meanwhile, for as long as the show runs.
+func TestScanOfTheArchiveEndsAtARunningShow(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
+		c.startNodes()
+		c.startHost()
+		s.runFor(20 * time.Second)
+		c.setStoreFault(storeRefuses)
+		request := scanRequest{Span: catalog.Span{First: c.nextIndex - 15, Next: math.MaxInt64}}
+		records, next, err := c.nodes[0].process.service.listChannels()[0].scanArchive(s.Context(), request)
+		require.NoError(s, err)
+		require.Empty(s, records)
+		require.Equal(s, request.Next, next)
+	})
 }
