@@ -59,6 +59,9 @@ export class EventQueue {
       if (!this.#isInterrupted || last.captureTime <= this.#newest.captureTime) return false;
       [this.#nextSequence, this.#since, this.#holes] = [0, 0, []]; // Another cluster has the channel's name.
     }
+    // The sequence alone tells the events of two shows apart, and a channel that was created again can reuse an ID.
+    if ((this.#isInterrupted || this.#newest?.endsShow) && this.#newest?.nextSequence && last.nextSequence > 0)
+      this.#programTimes.clear();
     [this.#newest, this.#isInterrupted] = [last, false];
     this.#holes = this.#holes.filter(({ to }) => to > 0);
     for (const event of events) {

@@ -210,13 +210,12 @@ export class Player {
     if (!isSupported()) throw new Error("this browser cannot play H.264 and AAC through Media Source Extensions");
     /** The time to a first frame leaves out the wait for a show. */
     let offlineTime = 0;
-    const onWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
+    const onWaiting = (reason: "offline" | "refused", edgeUrl: string) => {
       if (source.signal.aborted) return;
       [this.#state, this.#joinEdgeUrl] = [reason, edgeUrl];
       if (reason !== "offline") return;
       offlineTime = performance.now();
       this.#events.observeEnd(performance.now());
-      if (serverTime) this.#events.observeOffline(serverTime);
     };
     for (;;) {
       const joinTime = performance.now();
@@ -226,7 +225,7 @@ export class Player {
         prepareWebSocket(`${formatChannelUrl(this.#edgeUrls[0] ?? "", source.channel, source.token)}push`);
       const session =
         viewing?.session ??
-        (await joinChannel(source, this.#edgeUrls, this.#formatJoinQuery(source.channel, isReconnect), onWaiting));
+        (await joinChannel(source, this.#edgeUrls, this.#formatJoinQuery(source.channel, isReconnect), this.#events, onWaiting));
       source.signal.throwIfAborted();
       // A join that continues at the last edge keeps the site of the first one.
       if (!this.#siteReturn || (!isReconnect && session.edge.url !== this.#edgeUrls[0]))

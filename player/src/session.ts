@@ -1,4 +1,5 @@
 import type { ClusterClock } from "./clock.js";
+import type { EventQueue } from "./event-queue.js";
 import { type Attempt, Joiner } from "./failover.js";
 import type { Transfer } from "./ladder.js";
 import { type EventPage, formatChannelUrl, formatTlsQuery, type Position, type Session } from "./protocol.js";
@@ -93,16 +94,19 @@ export async function fetchEventPage(
 
 /**
  * Repeats admission until an edge has live media. onWaiting receives the reason
- * for each retry. Throws StatusError if the token or the channel is rejected.
+ * for each retry, and events each time at which no show was live. Throws StatusError if the token or the channel is rejected.
  */
 export async function joinChannel(
   source: ChannelSource,
   edgeUrls: string[],
   query: string,
-  onWaiting: (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => void,
+  events: EventQueue,
+  onWaiting: (reason: "offline" | "refused", edgeUrl: string) => void,
 ): Promise<LiveSession> {
   const joiner = new Joiner(edgeUrls);
   let waitQuery = "";
+  /** When the first and the last request got 410. That answer has no server time, so the next session dates them. */
+  const closedTimes: number[] = [];
   for (let attemptCount = 0; ; attemptCount++) {
     const requested = performance.now();
     const attempt: Attempt = { outcome: "failed", duration: 0 };
@@ -111,11 +115,15 @@ export async function joinChannel(
     let rejection: StatusError | undefined;
     try {
       session = await fetchSession(source, joiner.edgeUrl, waitQuery + query);
+      for (const closedTime of closedTimes.splice(0)) events.observeOffline(source.clock.measureAge(closedTime, 0));
       if (!session.position) waitQuery = "wait=1&";
       const { site } = session.edge;
       const elsewhere = session.alternates?.find((edge) => edge.site !== site);
       [attempt.outcome, attempt.alternate] = [session.position ? "live" : "offline", elsewhere?.url];
-      if (!session.position) onWaiting("offline", joiner.edgeUrl, session.server_time_us / 1000);
+      if (!session.position) {
+        onWaiting("offline", joiner.edgeUrl);
+        events.observeOffline(session.server_time_us / 1000);
+      }
     } catch (error) {
       source.signal.throwIfAborted();
       if (error instanceof StatusError && token === source.token) {
@@ -123,6 +131,7 @@ export async function joinChannel(
         if (error.status === 401 || (error.status === 404 && attemptCount >= 3)) rejection = error;
         attempt.outcome = error.refusal ? "refused" : (STATUS_OUTCOMES[error.status] ?? "failed");
         attempt.retryAfter = error.retryAfter;
+        if (error.status === 410) closedTimes.splice(1, 1, requested);
         // Any other status says nothing about the show.
         if (error.status === 503 || error.status === 410) onWaiting(error.status === 503 ? "refused" : "offline", joiner.edgeUrl);
       }

@@ -119,6 +119,22 @@ test("a player that waits for a show gets its first events", async (context) => 
   assertCompleteEvents(eventIds);
 });
 
+for (const outageDuration of [0, 6000, 20_000]) {
+  test(`a player that waits at an ended channel gets the first events despite an outage of ${outageDuration} ms`, async (context) => {
+    const closedEdges = new MockEdges();
+    closedEdges.rejections.set("west-1", 410);
+    const { edges, eventIds, advanceTime } = await startPlayer(context, "push", closedEdges);
+    const firstIndex = findNewestIndex();
+    edges.rejections.clear();
+    edges.isPartitioned = true;
+    await advanceTime(outageDuration);
+    edges.isPartitioned = false;
+    await advanceTime(8000);
+    assert.ok(eventIds.includes(firstIndex), `first event ${eventIds[0]}, expected ${firstIndex}`);
+    assertCompleteEvents(eventIds);
+  });
+}
+
 test("push continues from its last entry after a short stop", async (context) => {
   const { player, edges, advanceTime } = await startPlayer(context, "push");
   const nextIndex = findNewestIndex() + 1;

@@ -164,12 +164,11 @@ async function playChannel(
   const { signal } = source;
   let eventEdgeUrl = edges.pageUrl;
   const showState = (state: Status["state"]) => signal.aborted || display.showStatus({ state, rung: "hold" });
-  const handleWaiting = (reason: "offline" | "refused", edgeUrl: string, serverTime?: number) => {
+  const handleWaiting = (reason: "offline" | "refused", edgeUrl: string) => {
     showState(reason);
     if (signal.aborted || reason !== "offline") return;
     eventEdgeUrl = edgeUrl;
     events.observeEnd(performance.now());
-    if (serverTime) events.observeOffline(serverTime);
     for (const event of events.release(performance.now(), Infinity)) display.showEvent(event);
   };
   const handlePlaylist = (text: string) => {
@@ -184,7 +183,7 @@ async function playChannel(
   );
   signal.addEventListener("abort", () => clearInterval(timer));
   for (;;) {
-    const session = await joinChannel(source, [...new Set([edges.pageUrl, ...edges.otherUrls])], "", handleWaiting);
+    const session = await joinChannel(source, [...new Set([edges.pageUrl, ...edges.otherUrls])], "", events, handleWaiting);
     const { edge, alternates } = session;
     signal.throwIfAborted();
     [edges.otherUrls, eventEdgeUrl] = [[edge, ...(alternates ?? [])].map(({ url }) => url), edge.url];

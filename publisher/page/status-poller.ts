@@ -17,6 +17,8 @@ export class StatusPoller {
   /** The page's own node and the channel's replicas, the likeliest origin first. */
   socketUrls: string[];
   private afterSequence = 0;
+  /** False until the origin reports the current broadcast's show. Until then, it has the events of the previous one. */
+  private hasShowStarted = false;
   private failureCount = 0;
 
   constructor(
@@ -50,7 +52,8 @@ export class StatusPoller {
       });
       this.refusal = undefined;
       if (originUrl) this.afterSequence = this.status.events?.at(-1)?.sequence ?? this.afterSequence;
-      else this.status.events = [];
+      this.hasShowStarted = originUrl !== undefined && (this.hasShowStarted || this.status.state !== "ended");
+      if (!this.hasShowStarted) this.status.events = [];
       const urls = [...new Set([...this.status.socket_urls, this.ownUrl])];
       [this.socketUrls, this.failureCount] = [urls, Math.max(urls.indexOf(socketUrl), 0)];
     } catch (error) {

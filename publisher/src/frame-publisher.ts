@@ -84,7 +84,7 @@ export class FramePublisher {
   private captureOffset: number | undefined;
   private discontinuity = 0;
 
-  /** Starts connecting. The caller must call finish or close. */
+  /** Starts connecting. The first frame replaces the channel's host. The caller must call finish or close. */
   static async open(options: PublisherOptions): Promise<FramePublisher> {
     validateOptions(options);
     return new FramePublisher(options, (await xxhash()).h64Raw);
@@ -138,6 +138,7 @@ export class FramePublisher {
     this.captureOffset = captureOffset;
     const fields = { track, keyframe, decodeTime, compositionOffset: 0, captureOffset, discontinuity: this.discontinuity };
     this.backlog.add({ ...fields, checksum: isVideo ? this.hashData(data) : 0n }, data, this.getTime());
+    this.router.requestStart();
     this.advance();
   }
 
@@ -179,6 +180,7 @@ export class FramePublisher {
   /** Waits until every written frame is acknowledged, and stops. Without endShow, viewers hold for the reconnect window. */
   async finish(endShow: boolean): Promise<void> {
     this.finishRequest ??= { endShow };
+    if (this.finishRequest.endShow) this.router.requestStart();
     this.isFinishEchoed ||= !endShow && this.backlog.byteCount === 0;
     this.scheduleSend();
     const error = await this.done;

@@ -57,6 +57,8 @@ export class Router implements LinkOwner {
   private seedCount = 0;
   /** That of the latest Start. */
   private term: Term | undefined;
+  /** The first Start replaces the channel's host, so it waits for requestStart. */
+  private isStartRequested = false;
   private hasChangedGeneration = false;
   private takeover = new Takeover(0);
   private maintainedAt = -Infinity;
@@ -99,6 +101,13 @@ export class Router implements LinkOwner {
       }
     }
     for (const link of this.links) link.maintainConnection(now, !this.active || isOriginMissing);
+  }
+
+  /** Marks that the session has something to send. */
+  requestStart(): void {
+    if (this.isStartRequested) return;
+    this.isStartRequested = true;
+    this.selectOrigin(this.getTime());
   }
 
   reconnect(): void {
@@ -279,6 +288,8 @@ export class Router implements LinkOwner {
     }
     if (this.session === 0 || !origin || !term) {
       this.active = undefined;
+    } else if (!this.isStartRequested) {
+      if (origin !== this.active) [this.active, this.originHeardAt] = [origin, now];
     } else if (origin !== this.active || !origin.state.startedTerm || compareTerms(origin.state.startedTerm, term) !== 0) {
       this.startSession(origin, term, now);
     }

@@ -56,6 +56,25 @@ test("any node leads to the origin, and only the replicas stay connected", async
   await finish();
 });
 
+test("a publisher replaces no host before its first frame", async (context) => {
+  const { cluster, publisher, run, finish } = await startShow(context);
+  await cluster.advance(2000);
+  cluster.moveOrigin("ws://b");
+  await cluster.advance(2000);
+  assert.deepEqual([publisher.getStats().originUrl, cluster.sessions.size], ["ws://b", 0]);
+  await run(1000);
+  await finish();
+});
+
+for (const endShow of [false, true]) {
+  test(`finish(${endShow}) without a frame ${endShow ? "ends the show" : "replaces no host"}`, async (context) => {
+    const { cluster, publisher } = await startShow(context);
+    await cluster.advance(2000);
+    await Promise.all([publisher.finish(endShow), cluster.advance(1000)]);
+    assert.deepEqual([cluster.hasEnded, cluster.sessions.size], [endShow, Number(endShow)]);
+  });
+}
+
 test("a new origin gets the unacknowledged frames unchanged and live", async (context) => {
   const { cluster, publisher, run, finish } = await startShow(context);
   await run(2000);

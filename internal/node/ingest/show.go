@@ -240,5 +240,8 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 	s.service.metrics.shows.WithLabelValues(string(previous)).Dec()
 	s.service.metrics.shows.WithLabelValues(string(s.state)).Inc()
 	s.service.env.Logger.Info("show changed state", "channel", s.origin.Channel(), "state", s.state, "part_index", entry.Index)
+	if startsGeneration(entry) {
+		s.service.reportRestart(s.origin.Channel(), entry)
+	}
 	s.service.outbox.Send(s.describeChange(s.origin.Channel(), entry))
 }

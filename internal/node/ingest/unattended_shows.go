@@ -234,14 +234,26 @@ func (m *showMonitor) reportState(channel string, latest webhook.Notification, l
 
 // newInterruption returns the notification of a state that no entry marks, at one of the
 // last two indexes of generation. Every replica therefore makes the same notification.
-func (m *showMonitor) newInterruption(channel string, generation uint32, state ShowState, causeTime time.Time) webhook.Notification {
+func (s *Service) newInterruption(channel string, generation uint32, state ShowState, causeTime time.Time) webhook.Notification {
 	index := media.FirstIndex(generation+1) - 1
 	if state == StateReconnecting {
 		index--
 	}
 	notification := newNotification(channel, state, index, causeTime)
-	notification.Time = m.env.Transport.Now().UTC()
+	notification.Time = s.env.Transport.Now().UTC()
 	return notification
+}
+
+// reportRestart reports the interruption before first, the first entry of a generation, if the host has returned before any check found it.
+func (s *Service) reportRestart(channel string, first *media.IndexEntry) {
+	record := s.env.Directory.GetChannelRecord(channel)
+	if len(record.EarlierSets) == 0 {
+		return
+	}
+	latest, found := s.outbox.FindLatestUpTo(channel, media.GenerationOf(first.Index)-1)
+	if found && !isOfDeletedChannel(latest, &record) && slices.Contains([]ShowState{StateLive, StateDegraded}, getNotifiedState(latest)) {
+		s.outbox.Send(s.newInterruption(channel, media.GenerationOf(latest.PartIndex), StateReconnecting, latest.Time))
+	}
 }
 
 // startRecovery starts the next step that the outbox of record needs to have

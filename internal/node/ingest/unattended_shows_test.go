@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
@@ -126,6 +127,13 @@ func TestFollowerReportsARunningShow(t *testing.T) {
 	waitForState(plan.ShowRunning)
 	f.finishHost(started)
 	waitForState("")
+}
+
+func TestNewGenerationReportsTheInterruptionBeforeTheShowResumes(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.ReconnectWindow = time.Minute })
+	f.sealRunningShow()
+	f.startHost(skipDrain)
+	f.expectStates(StateLive, StateReconnecting, StateLive)
 }
 
 func TestEndIsReportedAfterTheNextGenerationHasStartedAnotherShow(t *testing.T) {

@@ -81,6 +81,10 @@ func (q *Queue[Value]) ObserveEntries(now time.Duration, last Position, events [
 	default:
 		return false
 	}
+	// The sequence alone tells the events of two shows apart, and a channel that was created again can reuse an ID.
+	if (q.isInterrupted || q.newest.EndsShow) && q.newest.NextSequence > 0 && last.NextSequence > 0 {
+		clear(q.dueTimes)
+	}
 	q.newest, q.isInterrupted = last, false
 	q.holes = slices.DeleteFunc(q.holes, func(hole Hole) bool { return hole.To == 0 })
 	for _, event := range events {
