@@ -86,7 +86,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 				g.OnDefect(defect)
 			}
 		})
-		stream.isByteStream = request.IsByteStream
+		stream.isByteStream, stream.output.estimator.HasFinalDecodeTimes = request.IsByteStream, request.HasFinalDecodeTimes
 		err = admitted.runInterruptibly(connection, func() error {
 			probeContext := ctx
 			if lease != nil {

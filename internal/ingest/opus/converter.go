@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -33,6 +34,13 @@ const (
 	opusDelaySamples = 312
 	// maxFilledGap is the longest gap in the input that becomes silence. A longer one stays a gap.
 	maxFilledGap = SampleRate
+	// maxOverlapCount packets may have jittery timestamps. With more, earlier packets were too long, and the next are dropped.
+	maxOverlapCount = 8
+	// flushSamples of silence make ffmpeg output the frames of all earlier input.
+	flushSamples = SampleRate * 160 / 1000
+	// ffmpeg has stalled if it accepts no input for stallTimeout, or outputs nothing for that long while it has over maxPendingSamples.
+	stallTimeout      = 5 * time.Second
+	maxPendingSamples = SampleRate
 	// exitTimeout is how long ffmpeg has to encode its last input.
 	exitTimeout = 2 * time.Second
 )
@@ -40,15 +48,18 @@ const (
 // ErrNoFFmpeg reports a node that cannot convert Opus.
 var ErrNoFFmpeg = errors.New("converting Opus audio to AAC needs ffmpeg, which is not in this node's PATH")
 
+var errStalled = fmt.Errorf("the process has converted nothing for %s", stallTimeout)
+
 // limits are several times what a conversion takes: about 0.03 cores and 51 MiB.
 var limits = childlimit.Limits{Cores: 0.25, Burst: 3 * time.Second, ResidentBytes: 256 << 20}
 
-var arguments = strings.Fields("-max_alloc 16777216 -f ogg -i pipe:0 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts " + ffmpeg.FormatOutput(0))
+// The filter replaces each packet that the decoder rejects by silence. Its threshold exceeds the decoder's delay at a change of mode.
+var arguments = strings.Fields("-max_alloc 16777216 -f ogg -i pipe:0 -af aresample=async=1:min_hard_comp=0.009 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts " + ffmpeg.FormatOutput(0))
 
 // silences are CELT frames of 20, 10, 5 and 2.5 ms with the silence flag (RFC 6716, 3.1 and 4.3).
 var silences = [][]byte{{31 << 3, 0xff, 0xfe}, {30 << 3, 0xff, 0xfe}, {29 << 3, 0xff, 0xfe}, {28 << 3, 0xff, 0xfe}}
 
-// Converter is one running conversion. One goroutine calls WritePacket and Close.
+// Converter is one running conversion. One goroutine calls its methods.
 //
 // ffmpeg gets a stream without gaps and its timestamps are ignored: each AAC frame's time follows from the count of samples.
 type Converter struct {
@@ -57,14 +68,22 @@ type Converter struct {
 	monitor sync.WaitGroup
 	// writtenSamples counts the input after the samples that the decoder discards.
 	writtenSamples int64
+	// overlapCount is the number of consecutive packets whose whole time the earlier input had covered.
+	overlapCount int
 
-	mutex sync.Mutex // guards segments
+	mutex sync.Mutex // guards the fields below
+	// readSamples counts the output. pendingSince is when it fell maxPendingSamples behind, or zero after each output.
+	readSamples  int64
+	pendingSince time.Time
 	// segments has the runs of input without a gap that the output has not passed, in order.
 	segments []segment
 }
 
-// segment states that the input from firstSample on has the timestamps from ticks on.
-type segment struct{ firstSample, ticks int64 }
+// segment states that the input from firstSample until endSample has the timestamps from ticks on.
+type segment struct{ firstSample, endSample, ticks int64 }
+
+// openEnd is the endSample of the segment that further input continues.
+const openEnd = math.MaxInt64
 
 // Start runs ffmpeg, and writes its AAC frames to queue. If ffmpeg fails or exceeds its limits, that finishes queue.
 func Start(queue *source.Queue) (*Converter, error) {
@@ -86,7 +105,8 @@ func Start(queue *source.Queue) (*Converter, error) {
 		}
 	})
 	if c.ogg, err = oggwriter.NewWith(process.Input, SampleRate, 2); err == nil {
-		err = c.writeSilence(oggPreSkip)
+		// The filter starts at the first output, which must not be that of a rejected packet.
+		err = c.writeSilence(oggPreSkip + media.AudioFrameSamples)
 	}
 	if err != nil {
 		c.Close()
@@ -99,23 +119,50 @@ func Start(queue *source.Queue) (*Converter, error) {
 // It ignores a packet without a valid duration, whose time then counts as a gap.
 func (c *Converter) WritePacket(ticks int64, packet []byte) error {
 	const maxPacketSamples = SampleRate * 120 / 1000
-	if duration := opus.PacketDuration2(packet); duration == 0 || duration > maxPacketSamples {
+	duration := opus.PacketDuration2(packet)
+	if duration == 0 || duration > maxPacketSamples {
 		return nil
 	}
-	c.mutex.Lock()
-	gap := int64(maxFilledGap + 1)
-	if len(c.segments) > 0 {
-		last := c.segments[len(c.segments)-1]
-		gap = ticks - (last.ticks + c.writtenSamples - last.firstSample)
+	gap, isOpen := c.measureGap(ticks)
+	if !isOpen || gap < -maxPacketSamples || gap > maxFilledGap {
+		if err := c.Flush(); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		c.segments, gap = append(c.segments, segment{c.writtenSamples, openEnd, ticks}), 0
+		c.mutex.Unlock()
 	}
-	if gap < -maxPacketSamples || gap > maxFilledGap {
-		c.segments, gap = append(c.segments, segment{c.writtenSamples, ticks}), 0
+	if c.overlapCount++; gap+duration > 0 {
+		c.overlapCount = 0
+	} else if c.overlapCount > maxOverlapCount {
+		return nil
 	}
-	c.mutex.Unlock()
 	if err := c.writeSilence(gap); err != nil {
 		return err
 	}
 	return c.writePage(packet)
+}
+
+// measureGap returns the samples that the open segment lacks before ticks, if there is one.
+func (c *Converter) measureGap(ticks int64) (gap int64, isOpen bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.segments) == 0 {
+		return 0, false
+	}
+	last := c.segments[len(c.segments)-1]
+	return ticks - (last.ticks + c.writtenSamples - last.firstSample), last.endSample == openEnd
+}
+
+// Flush outputs the frames that ffmpeg holds until further input, which would arrive late by a pause. The pause stays a gap.
+func (c *Converter) Flush() error {
+	if _, isOpen := c.measureGap(0); !isOpen {
+		return nil
+	}
+	c.mutex.Lock()
+	c.segments[len(c.segments)-1].endSample = c.writtenSamples
+	c.mutex.Unlock()
+	return c.writeSilence(flushSamples)
 }
 
 // writeSilence writes sampleCount samples, rounded down to a multiple of 2.5 ms.
@@ -131,11 +178,24 @@ func (c *Converter) writeSilence(sampleCount int64) error {
 }
 
 func (c *Converter) writePage(packet []byte) error {
-	c.writtenSamples += opus.PacketDuration2(packet)
+	if c.writtenSamples += opus.PacketDuration2(packet); c.hasStalled() {
+		c.process.Kill(errStalled)
+	}
+	defer time.AfterFunc(stallTimeout, func() { c.process.Kill(errStalled) }).Stop()
 	return c.ogg.WriteRTP(&rtp.Packet{Header: rtp.Header{Timestamp: uint32(c.writtenSamples + oggPreSkip)}, Payload: packet})
 }
 
+func (c *Converter) hasStalled() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pendingSince.IsZero() && c.writtenSamples-c.readSamples > maxPendingSamples {
+		c.pendingSince = time.Now()
+	}
+	return !c.pendingSince.IsZero() && time.Since(c.pendingSince) > stallTimeout
+}
+
 func (c *Converter) readFrames(output *bufio.Reader, queue *source.Queue) {
+	minTicks := int64(math.MinInt64)
 	for sample := int64(-primingSamples); ; sample += media.AudioFrameSamples {
 		header, err := output.Peek(bitstream.ADTSHeaderSize)
 		if err != nil {
@@ -145,7 +205,9 @@ func (c *Converter) readFrames(output *bufio.Reader, queue *source.Queue) {
 		if _, err := io.ReadFull(output, frame); err != nil {
 			return
 		}
-		if ticks, hasInput := c.findTimestamp(sample); hasInput {
+		// Input that was only delayed beyond a Flush starts with frames whose times have been used.
+		if ticks, hasInput := c.findTimestamp(sample); hasInput && ticks >= minTicks {
+			minTicks = ticks + media.AudioFrameSamples/2
 			queue.WritePacket(source.Packet{DecodeTime: media.TicksToDuration(ticks-opusDelaySamples, SampleRate), ArrivedAt: time.Now(), Data: frame})
 		}
 	}
@@ -154,10 +216,11 @@ func (c *Converter) readFrames(output *bufio.Reader, queue *source.Queue) {
 func (c *Converter) findTimestamp(sample int64) (ticks int64, hasInput bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.segments) > 1 && c.segments[1].firstSample <= sample {
+	c.readSamples, c.pendingSince = sample, time.Time{}
+	for len(c.segments) > 0 && c.segments[0].endSample <= sample {
 		c.segments = c.segments[1:]
 	}
-	if len(c.segments) == 0 {
+	if len(c.segments) == 0 || sample < c.segments[0].firstSample-primingSamples {
 		return 0, false
 	}
 	return c.segments[0].ticks + sample - c.segments[0].firstSample, true

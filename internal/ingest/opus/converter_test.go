@@ -5,9 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,17 +46,21 @@ func encodeBeeps(t *testing.T) (packets [][]byte) {
 	}
 }
 
-func TestSoundKeepsItsTimeThroughLossAndPauses(t *testing.T) {
-	const firstTicks, packetSamples = 60 * SampleRate, SampleRate / 50
-	packets, queue := encodeBeeps(t), source.NewQueue()
+const firstTicks, packetSamples = 60 * SampleRate, SampleRate / 50
+
+// findBeepTimes converts packets, of which the nil ones are omitted. The converter is flushed before flushIndex.
+func findBeepTimes(t *testing.T, packets [][]byte, flushIndex int) []time.Duration {
+	queue := source.NewQueue()
 	converter, err := Start(queue)
 	require.NoError(t, err)
 	go func() {
 		defer queue.Finish(io.EOF)
 		defer converter.Close()
 		for index, packet := range packets {
-			// Some packets are lost in the second second, and the beep of the fourth is in a pause of 1.4 s.
-			if isOmitted := index >= 55 && index < 62 || index >= 145 && index < 215; !isOmitted {
+			if index == flushIndex {
+				_ = converter.Flush() // A failure finishes queue.
+			}
+			if packet != nil {
 				_ = converter.WritePacket(firstTicks+int64(index)*packetSamples, packet) // A failure finishes queue.
 			}
 		}
@@ -79,7 +86,75 @@ func TestSoundKeepsItsTimeThroughLossAndPauses(t *testing.T) {
 			loudSample = sample
 		}
 	}
+	require.IsIncreasing(t, frameTimes)
+	return beepTimes
+}
+
+func TestSoundKeepsItsTimeThroughLossAndPauses(t *testing.T) {
+	// Some packets are lost in the second second, and the beep of the fourth is in a pause of 1.4 s.
+	packets := encodeBeeps(t)
+	clear(packets[55:62])
+	clear(packets[145:215])
+	beepTimes := findBeepTimes(t, packets, -1)
 	require.InDeltaSlice(t, []time.Duration{500e6, 1500e6, 2500e6, 4500e6, 5500e6}, beepTimes, float64(time.Millisecond), "%v", beepTimes)
+}
+
+func TestSoundKeepsItsTimeThroughInvalidPacketsAndAFlush(t *testing.T) {
+	valid := encodeBeeps(t)
+	for seed := range uint64(8) {
+		random, packets := rand.New(rand.NewPCG(seed, 0)), slices.Clone(valid)
+		for index := range packets {
+			// Each breaks a rule of RFC 6716, 3.4, and decodes to no sound. Some state a duration that they do not have.
+			invalid := [][]byte{
+				{}, {30<<3 | 1, 1, 2, 3}, {28<<3 | 1, 1}, {31<<3 | 1, 1}, {30<<3 | 2}, {30<<3 | 2, 200, 1}, {31<<3 | 3}, {31<<3 | 3, 0}, {30<<3 | 3, 2, 1},
+				{30<<3 | 3, 0x42, 255}, {30<<3 | 3, 0x82, 9, 1}, {31<<3 | 3, 63}, append([]byte{31 << 3}, make([]byte, 1300)...),
+			}
+			if isBetweenBeeps := index%50 < 15 || index%50 > 35; isBetweenBeeps && random.IntN(2) == 0 {
+				packets[index] = invalid[random.IntN(len(invalid))]
+			}
+		}
+		beepTimes := findBeepTimes(t, packets, 50*(1+random.IntN(5))+random.IntN(15))
+		require.InDeltaSlice(t, []time.Duration{500e6, 1500e6, 2500e6, 3500e6, 4500e6, 5500e6}, beepTimes, float64(10*time.Millisecond), "seed %d: %v", seed, beepTimes)
+	}
+}
+
+func TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt(t *testing.T) {
+	packets, queue := encodeBeeps(t), source.NewQueue()
+	converter, err := Start(queue)
+	require.NoError(t, err)
+	defer converter.Close()
+	defer time.AfterFunc(time.Minute, func() { queue.Finish(os.ErrDeadlineExceeded) }).Stop()
+	for _, start := range []time.Duration{time.Minute, time.Minute + 3*time.Second} {
+		for index, packet := range packets[:20] {
+			require.NoError(t, converter.WritePacket(media.DurationToTicks(start, SampleRate)+int64(index)*packetSamples, packet))
+		}
+		require.NoError(t, converter.Flush())
+		for latest := time.Duration(0); latest < start+372*time.Millisecond; {
+			packet, err := queue.ReadPacket()
+			require.NoError(t, err)
+			latest = packet.DecodeTime
+			require.Greater(t, latest, start-30*time.Millisecond)
+		}
+	}
+}
+
+func TestPausedFFmpegEndsTheConversion(t *testing.T) {
+	runFFmpeg(t, nil, "-version")
+	for name, packet := range map[string][]byte{"pipe is full": append([]byte{31 << 3}, make([]byte, 1200)...), "pipe has room": silences[0]} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			queue := source.NewQueue()
+			converter, err := Start(queue)
+			require.NoError(t, err)
+			defer converter.Close()
+			require.NoError(t, syscall.Kill(converter.process.ID, syscall.SIGSTOP))
+			for ticks := int64(firstTicks); converter.WritePacket(ticks, packet) == nil; ticks += packetSamples {
+				time.Sleep(10 * time.Millisecond)
+			}
+			_, err = queue.ReadPacket()
+			require.ErrorIs(t, err, errStalled)
+		})
+	}
 }
 
 func TestMissingFFmpegIsNamed(t *testing.T) {

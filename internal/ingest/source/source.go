@@ -18,6 +18,8 @@ type Request struct {
 	StreamKey     string
 	// IsByteStream is true if the protocol always carries video with start codes and audio as ADTS, so neither is a defect.
 	IsByteStream bool
+	// HasFinalDecodeTimes is true if the protocol has corrected and aligned the decode times, so the gateway only adds capture times.
+	HasFinalDecodeTimes bool
 }
 
 // Connection is one encoder that has sent its Request. One goroutine calls its methods, apart from Interrupt.

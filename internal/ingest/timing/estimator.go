@@ -53,10 +53,12 @@ type Frame[T any] struct {
 type Estimator[T any] struct {
 	// HasUplink is true if a network lies between the encoder and the arrival times. Set it before the first frame.
 	HasUplink bool
-	start     startFilter
-	bursts    burstFilter
-	tracks    trackSet
-	payloads  [media.TrackCount][]T
+	// HasFinalDecodeTimes skips stages 1 to 3, for a source that corrects its own times. Set it before the first frame.
+	HasFinalDecodeTimes bool
+	start               startFilter
+	bursts              burstFilter
+	tracks              trackSet
+	payloads            [media.TrackCount][]T
 }
 
 // AddFrame takes each frame in the order of arrival.
@@ -69,6 +71,8 @@ func (e *Estimator[T]) AddFrame(frame Frame[T]) {
 			e.Flush()
 		}
 		target.ready = append(target.ready, frame.Times)
+	case e.HasFinalDecodeTimes:
+		e.tracks.addFinalFrame(frame.Times)
 	case e.HasUplink:
 		e.start.addFrame(frame.Times, &e.tracks)
 	default:

@@ -48,6 +48,19 @@ func (s *trackSet) addFrame(frame Times) {
 	}
 }
 
+// addFinalFrame is addFrame for a frame whose decode time only has to rise.
+func (s *trackSet) addFinalFrame(frame Times) {
+	target := &s.all[frame.Track]
+	if target.id != frame.Track {
+		s.startTrack(target, frame)
+	} else {
+		frame.DecodeTime = max(frame.DecodeTime, target.latest+time.Millisecond)
+		target.clock.addInterval(frame.DecodeTime - target.latest)
+	}
+	target.latest = frame.DecodeTime
+	s.finishFrame(target, frame)
+}
+
 // startTrack gives added the clock of another track. Behind an uplink, a difference beyond
 // MaxTrackLag means that it has a clock of its own, and it is aligned by arrival.
 func (s *trackSet) startTrack(added *track, frame Times) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
-	"github.com/pion/interceptor/pkg/nack"
 	"github.com/pion/sdp/v3"
 	"github.com/pion/webrtc/v4"
 
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// nackInterval is how often a missing packet is requested again.
-	nackInterval = 30 * time.Millisecond
 	// silenceTimeout is how long a host may send nothing, not even an ICE consent check.
 	silenceTimeout = 10 * time.Second
 	resolveTimeout = 2 * time.Second
@@ -83,7 +80,7 @@ func inspectOffer(offer string) (offered offeredMedia, err error) {
 }
 
 // newPeerConnection returns an ICE-lite peer whose candidates are the addresses of s.host.
-func (s *Server) newPeerConnection() (*webrtc.PeerConnection, error) {
+func (s *Server) newPeerConnection(streams *streamTable) (*webrtc.PeerConnection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
 	addresses, err := net.DefaultResolver.LookupHost(ctx, s.host)
@@ -97,18 +94,23 @@ func (s *Server) newPeerConnection() (*webrtc.PeerConnection, error) {
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6})
 	settings.SetICETimeouts(silenceTimeout/2, silenceTimeout/2, silenceTimeout/5)
-	settings.LoggerFactory = silentLoggers
+	// A retransmission without RTX has its old sequence number.
+	settings.SetSRTPReplayProtectionWindow(maxWaitingPackets)
+	settings.LoggerFactory, settings.BufferFactory = silentLoggers, streams.newBuffer
 	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
 	if err := errors.Join(
 		settings.SetICEAddressRewriteRules(webrtc.ICEAddressRewriteRule{External: addresses, AsCandidateType: webrtc.ICECandidateTypeHost, Mode: webrtc.ICEAddressRewriteReplace}),
 		registerCodecs(engine),
-		webrtc.ConfigureNackWithOptions(engine, interceptors, []nack.GeneratorOption{nack.GeneratorInterval(nackInterval), nack.GeneratorMaxNacksPerPacket(uint16(retransmissionTimeout / nackInterval))}),
 		webrtc.ConfigureRTCPReports(interceptors),
 		webrtc.ConfigureSimulcastExtensionHeaders(engine),
 		webrtc.ConfigureTWCCSender(engine, interceptors),
 	); err != nil {
 		return nil, err
 	}
+	engine.RegisterFeedback(webrtc.RTCPFeedback{Type: webrtc.TypeRTCPFBNACK}, webrtc.RTPCodecTypeVideo)
+	engine.RegisterFeedback(webrtc.RTCPFeedback{Type: webrtc.TypeRTCPFBNACK, Parameter: "pli"}, webrtc.RTPCodecTypeVideo)
+	// It is last, so that the others also count the retransmissions that it takes.
+	interceptors.Add(streams)
 	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors)).
 		NewPeerConnection(webrtc.Configuration{})
 }

@@ -5,42 +5,89 @@ import (
 	"time"
 )
 
+// A track that is suddenly late has one of three causes. If it has waited in a buffer, it catches up. If the path has
+// become slower, the other tracks are late too. Otherwise its timestamps have paused, as a browser's audio timestamps
+// do while it has no microphone. A trackClock holds the frames until their delays show the cause.
+
 const (
-	// steadyPacketCount packets of 10 ms or more, whose delays differ by less than maxSteadyJitter, are no backlog.
-	steadyPacketCount = 12
-	maxSteadyJitter   = minAudioPause / 2
-	// maxHeldPacketCount ends the wait on a link that is never steady.
-	maxHeldPacketCount = 250
+	// minAudioPause exceeds the jitter between audio and video, which share one transport. Reports correct a shorter pause.
+	minAudioPause = 200 * time.Millisecond
+	// steadyWindow is the media time for which the delay must be steady.
+	steadyWindow = 200 * time.Millisecond
+	// peerTimeout is the media time for which held frames wait for a frame of another track.
+	peerTimeout = 500 * time.Millisecond
+	// maxHoldDuration of media, or maxHeldCount frames, end the wait on a link with more jitter. The second half then decides.
+	maxHoldDuration = 2 * time.Second
+	maxHeldCount    = 1024
 )
 
-// pauseDetector converts the times of an audio track. Audio that is suddenly late has either paused at
-// the host, and stays late, or has waited in a buffer, and catches up. The detector holds it until that shows.
-type pauseDetector struct {
-	clock *trackClock
-	write func(decodeTime time.Duration, payload []byte)
-	held  []arrival
+func (c *trackClock) getMinPause() time.Duration {
+	if c.isAudio {
+		return minAudioPause
+	}
+	// A sender queues video behind audio.
+	return maxVideoLag
 }
 
-func (d *pauseDetector) addPacket(packet arrival) {
-	if d.held = append(d.held, packet); d.clock.measurePause(packet) <= minAudioPause {
-		d.flush()
-		return
-	} else if len(d.held) < steadyPacketCount {
-		return
+// isSteady reports whether frames are no backlog, whose delay falls by about its media time.
+func isSteady(frames []timedFrame) bool {
+	minDelay, maxDelay := findDelayRange(frames)
+	return maxDelay-minDelay <= (frames[len(frames)-1].mediaTime-frames[0].mediaTime)/2
+}
+
+// resolvePause reports whether the held frames can be released, and moves them if they follow a pause.
+func (c *trackClock) resolvePause() bool {
+	held, latest := c.frames[len(c.frames)-c.heldCount:], c.getLatestFrame()
+	duration := latest.mediaTime - held[0].mediaTime
+	if latest.getDelay()-c.usualDelay <= c.getMinPause() {
+		return true
 	}
-	var pauses []time.Duration
-	for _, recent := range d.held[len(d.held)-steadyPacketCount:] {
-		pauses = append(pauses, d.clock.measurePause(recent))
+	window, isFinal := steadyWindow, duration >= maxHoldDuration || len(held) == maxHeldCount
+	if isFinal {
+		window = maxHoldDuration / 2
 	}
-	if slices.Max(pauses)-slices.Min(pauses) < maxSteadyJitter || len(d.held) == maxHeldPacketCount {
-		d.clock.skipPause(slices.Min(pauses))
-		d.flush()
+	start := slices.IndexFunc(held, func(f timedFrame) bool { return f.mediaTime > latest.mediaTime-window }) - 1
+	if start < 0 || !isSteady(held[start:]) {
+		return isFinal
+	} else if _, isMeasured := c.measureSharedDelay(held[0].arrivedAt); !isMeasured && duration < peerTimeout {
+		return isFinal
+	}
+	c.skipPause(held[start:])
+	return true
+}
+
+// endHold decides with the frames that have arrived.
+func (c *trackClock) endHold() []time.Duration {
+	held := c.frames[len(c.frames)-c.heldCount:]
+	if len(held) == 0 {
+		return nil
+	} else if isSteady(held) {
+		c.skipPause(held)
+	}
+	return c.releaseFrames()
+}
+
+// skipPause moves the held frames by the delay that the steady ones have gained, and the other tracks have not.
+func (c *trackClock) skipPause(steady []timedFrame) {
+	delay, _ := findDelayRange(steady)
+	pause := delay - c.usualDelay
+	if shared, _ := c.measureSharedDelay(c.frames[len(c.frames)-c.heldCount].arrivedAt); shared > minAudioPause {
+		pause -= shared
+	}
+	// A single track has no alignment to keep, and its capture times follow a pause.
+	if pause > c.getMinPause() && len(c.session.tracks) > 1 {
+		c.moveHeldFrames(pause)
 	}
 }
 
-func (d *pauseDetector) flush() {
-	for _, packet := range d.held {
-		d.write(d.clock.convert(packet.Timestamp, packet.arrivedAt), packet.Payload)
+// measureSharedDelay returns the least delay that another track's frames from since on have gained.
+func (c *trackClock) measureSharedDelay(since time.Duration) (shared time.Duration, isMeasured bool) {
+	for peer, usualDelay := range c.peerDelays {
+		for _, frame := range peer.frames {
+			if gain := frame.getDelay() - usualDelay; frame.arrivedAt >= since && (!isMeasured || gain < shared) {
+				shared, isMeasured = gain, true
+			}
+		}
 	}
-	d.held = d.held[:0]
+	return shared, isMeasured
 }

@@ -10,8 +10,10 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/pion/ice/v4"
 	"github.com/pion/logging"
@@ -37,8 +39,11 @@ func FormatURL(ingestURL, channel string) string { return ingestURL + "/whip/" +
 // Server receives the media of all sessions on one UDP socket.
 type Server struct {
 	// host is the name or address under which hosts reach the socket.
-	host string
-	mux  *ice.UDPMuxDefault
+	host       string
+	mux        *ice.UDPMuxDefault
+	converters converterLimiter
+	// videoReorderTimeout is retransmissionTimeout, except in tests.
+	videoReorderTimeout time.Duration
 	// sessions maps the path of each session's URL to its *session.
 	sessions sync.Map
 	// handlers is read-locked while a session is served.
@@ -54,7 +59,10 @@ func Listen(address, host string) (*Server, error) {
 	if err := conn.(*net.UDPConn).SetReadBuffer(receiveBufferSize); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &Server{host: host, mux: ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: conn, Logger: silentLoggers.NewLogger("")})}, nil
+	return &Server{
+		host: host, videoReorderTimeout: retransmissionTimeout, mux: ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: conn, Logger: silentLoggers.NewLogger("")}),
+		converters: converterLimiter{maxChannelCount: maxConvertersPerCore * runtime.NumCPU(), sessionCounts: map[string]int{}},
+	}, nil
 }
 
 // Close waits for the sessions, whose context must have ended, and releases the socket.
@@ -96,12 +104,12 @@ func (s *Server) serveOffer(w http.ResponseWriter, r *http.Request, serveSession
 		http.Error(w, fmt.Sprintf("read the offer, of at most %d bytes: %v", maxOfferSize, err), http.StatusBadRequest)
 		return
 	}
-	request := source.Request{Protocol: "whip", IsByteStream: true, RemoteAddress: r.RemoteAddr, Channel: r.PathValue("channel")}
+	request := source.Request{Protocol: "whip", IsByteStream: true, HasFinalDecodeTimes: true, RemoteAddress: r.RemoteAddr, Channel: r.PathValue("channel")}
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		request.StreamKey = strings.TrimSpace(token)
 	}
 	// The random element of the path is the credential for ending the session.
-	path, started := FormatURL("", request.Channel)+"/"+rand.Text(), newSession(s, string(offer))
+	path, started := FormatURL("", request.Channel)+"/"+rand.Text(), newSession(s, request.Channel, string(offer))
 	s.sessions.Store(path, started)
 	s.handlers.RLock()
 	go func() {

@@ -10,26 +10,28 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/opus"
 	"github.com/sobel-market/livedge/internal/ingest/source"
+	"github.com/sobel-market/livedge/internal/system/ffmpeg"
 )
 
 // session is one WHIP session. It implements source.Connection.
 type session struct {
 	*source.Queue
-	server *Server
-	offer  string
+	server         *Server
+	channel, offer string
 	// responses takes the first result of Accept and Close.
 	responses chan response
 	// ended is closed when the host or the gateway ends the session.
 	ended     chan struct{}
 	markEnded func()
 
-	// Accept sets peer, and converter if the offer has audio.
-	peer            *webrtc.PeerConnection
-	converter       *opus.Converter
-	clock           sessionClock
-	layers          layerSet
-	hasAudioTrack   atomic.Bool
-	videoTrackCount atomic.Int32
+	// Accept sets peer, and releaseConverter if the offer has audio.
+	peer             *webrtc.PeerConnection
+	releaseConverter func()
+	streams          streamTable
+	clock            sessionClock
+	layers           layerSet
+	hasAudioTrack    atomic.Bool
+	videoTrackCount  atomic.Int32
 	// tracks is read-locked while a track is received.
 	tracks   sync.RWMutex
 	isClosed bool
@@ -42,9 +44,13 @@ type response struct {
 	err    error
 }
 
-func newSession(server *Server, offer string) *session {
-	s := &session{Queue: source.NewQueue(), server: server, offer: offer, responses: make(chan response, 1), ended: make(chan struct{})}
+func newSession(server *Server, channel, offer string) *session {
+	s := &session{Queue: source.NewQueue(), server: server, channel: channel, offer: offer, responses: make(chan response, 1), ended: make(chan struct{})}
 	s.markEnded, s.layers.write = sync.OnceFunc(func() { close(s.ended) }), s.WritePacket
+	s.streams.refuse = func(reason error) {
+		s.Finish(reason)
+		s.markEnded()
+	}
 	return s
 }
 
@@ -54,17 +60,19 @@ func (s *session) Accept() error {
 		return offerError{err}
 	}
 	s.ExpectTracks(offered.videoTrackCount)
-	if s.peer, err = s.server.newPeerConnection(); err != nil {
-		return err
-	}
 	if offered.hasAudio {
+		if !ffmpeg.IsInstalled() {
+			return opus.ErrNoFFmpeg
+		} else if s.releaseConverter, err = s.server.converters.reserveConverter(s.channel); err != nil {
+			return err
+		}
 		s.ExpectTracks(offered.videoTrackCount + 1)
-		s.converter, err = opus.Start(s.Queue)
+	}
+	if s.peer, err = s.server.newPeerConnection(&s.streams); err != nil {
+		return err
 	}
 	s.hasAudioTrack.Store(!offered.hasAudio)
-	if s.closer.Go(s.closeMediaWhenEnded); err != nil {
-		return err
-	}
+	s.closer.Go(s.closeMediaWhenEnded)
 	s.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		s.tracks.RLock()
 		defer s.tracks.RUnlock()
@@ -90,9 +98,7 @@ func (s *session) closeMediaWhenEnded() {
 	_ = s.peer.Close() // The host learns of it by a DTLS alert, or by its own timeout.
 	s.tracks.Lock()
 	defer s.tracks.Unlock()
-	if s.isClosed = true; s.converter != nil {
-		s.converter.Close()
-	}
+	s.isClosed = true
 	s.Finish(io.EOF)
 }
 
@@ -112,5 +118,7 @@ func (s *session) Close(reason error) {
 	s.respond(response{err: reason})
 	s.Finish(io.EOF)
 	s.markEnded()
-	s.closer.Wait()
+	if s.closer.Wait(); s.releaseConverter != nil {
+		s.releaseConverter()
+	}
 }

@@ -2,13 +2,12 @@ package whip
 
 import (
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/pion/interceptor"
 	"github.com/pion/rtcp"
-	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
 	"github.com/sobel-market/livedge/internal/ingest/opus"
@@ -21,6 +20,15 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// audioReorderTimeout covers reordering only: a lost audio packet becomes silence, and delays nothing further.
 	audioReorderTimeout = 60 * time.Millisecond
+	// audioIdleTickCount ticks without a packet, 500 ms, exceed the interval of Opus's discontinuous transmission.
+	// A pause of the node counts as one.
+	audioIdleTickCount = 25
+	// nackInterval is how often a missing packet is requested. A tick decides, so the margin makes it two of them.
+	nackInterval = 2*tickInterval - tickInterval/2
+	// maxNackPairCount keeps a request within one datagram.
+	maxNackPairCount = 250
+	// maxHeldVideoSize limits the bytes of the pictures that wait for their decode times.
+	maxHeldVideoSize = 16 << 20
 )
 
 // receiveTrack returns when the peer connection closes.
@@ -38,24 +46,52 @@ func (s *session) receiveTrack(track *webrtc.TrackRemote, receiver *webrtc.RTPRe
 	}
 }
 
+// receiveAudio runs the converter. The library reports a track only with its first packet.
 func (s *session) receiveAudio(track *webrtc.TrackRemote, clock *trackClock) {
-	detector := pauseDetector{clock: clock, write: func(decodeTime time.Duration, payload []byte) {
-		if err := s.converter.WritePacket(media.DurationToTicks(decodeTime, opus.SampleRate), payload); err != nil {
-			s.Finish(fmt.Errorf("convert Opus to AAC: ffmpeg has exited: %w", err))
-		}
+	converter, err := opus.Start(s.Queue)
+	if err != nil {
+		s.Finish(err)
+		return
+	}
+	defer converter.Close()
+	// A write fails only if ffmpeg has exited, and the converter finishes the queue with the cause.
+	timed := timedWriter[[]byte]{clock: clock, write: func(decodeTime time.Duration, payload []byte) {
+		_ = converter.WritePacket(media.DurationToTicks(decodeTime, opus.SampleRate), payload)
 	}}
-	defer detector.flush()
-	readOrderedPackets(track, audioReorderTimeout, detector.addPacket, func(time.Time) {})
+	defer timed.flush()
+	var idleCount int
+	readOrderedPackets(s.streams.openTrack(track), &reorderBuffer{timeout: audioReorderTimeout}, func(packet arrival) {
+		// A packet without a payload is padding.
+		if len(packet.Payload) > 0 {
+			idleCount = 0
+			timed.addFrame(packet.Timestamp, packet.arrivedAt, packet.Payload)
+		}
+	}, func(time.Time) {
+		if idleCount++; idleCount == audioIdleTickCount {
+			timed.flush()
+			_ = converter.Flush()
+		}
+	})
 }
 
 func (s *session) receiveVideo(track *webrtc.TrackRemote, clock *trackClock) {
 	trackID := uint8(s.videoTrackCount.Add(1) - 1)
+	timed := timedWriter[[]byte]{clock: clock, write: func(decodeTime time.Duration, data []byte) {
+		s.layers.addPicture(source.Packet{IsVideo: true, TrackID: trackID, DecodeTime: decodeTime, ArrivedAt: time.Now(), Data: data})
+	}}
+	defer timed.flush()
+	var heldSize int
 	write := func(completed picture) {
-		decodeTime := clock.convert(completed.timestamp, completed.arrivedAt)
-		s.layers.addPicture(source.Packet{IsVideo: true, TrackID: trackID, DecodeTime: decodeTime, ArrivedAt: time.Now(), Data: completed.data})
+		timed.addFrame(completed.timestamp, completed.arrivedAt, completed.data)
+		if heldSize += len(completed.data); len(timed.held) == 0 || heldSize > maxHeldVideoSize {
+			heldSize = 0
+			timed.flush()
+		}
 	}
 	var assembler pictureAssembler
-	readOrderedPackets(track, retransmissionTimeout, func(packet arrival) {
+	var requestedAt time.Time
+	buffer := &reorderBuffer{timeout: s.server.videoReorderTimeout}
+	readOrderedPackets(s.streams.openTrack(track), buffer, func(packet arrival) {
 		if len(packet.Payload) > 0 {
 			s.layers.observePayload(trackID)
 		}
@@ -63,41 +99,31 @@ func (s *session) receiveVideo(track *webrtc.TrackRemote, clock *trackClock) {
 			s.ReportMalformed(true, err)
 		}
 	}, func(now time.Time) {
+		// A request that fails is repeated.
+		if len(buffer.waiting) > 0 && now.Sub(requestedAt) >= nackInterval {
+			requestedAt = now
+			for pairs := range slices.Chunk(rtcp.NackPairsFromSequenceNumbers(buffer.listMissing()), maxNackPairCount) {
+				_ = s.peer.WriteRTCP([]rtcp.Packet{&rtcp.TransportLayerNack{MediaSSRC: uint32(track.SSRC()), Nacks: pairs}})
+			}
+		}
 		// A request for a stopped layer would make a browser send keyframes on the others.
 		var isStopped bool
 		if isStopped, assembler.needsKeyframe = s.layers.getState(trackID); !isStopped && assembler.takeKeyframeRequest(now) {
-			// A request that fails is repeated.
 			_ = s.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
 		}
 	})
 }
 
 // readOrderedPackets calls handlePacket in the order of the sequence numbers, and tick every tickInterval.
-func readOrderedPackets(track *webrtc.TrackRemote, timeout time.Duration, handlePacket func(arrival), tick func(time.Time)) {
-	packets := make(chan *rtp.Packet)
-	go func() {
-		defer close(packets)
-		for {
-			packet, _, err := track.ReadRTP()
-			if err == nil {
-				packets <- packet
-			} else if isClosed(err) {
-				return
-			}
-		}
-	}()
+func readOrderedPackets(track *trackReader, buffer *reorderBuffer, handlePacket func(arrival), tick func(time.Time)) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	buffer := reorderBuffer{timeout: timeout}
 	for isOpen := true; isOpen; {
-		var packet *rtp.Packet
 		select {
-		case packet, isOpen = <-packets:
-			if isOpen {
-				buffer.addPacket(packet, time.Now())
-			} else {
-				buffer.timeout = 0
-			}
+		case packet := <-track.packets:
+			buffer.addPacket(packet, time.Now())
+		case <-track.closed:
+			isOpen, buffer.timeout = false, 0
 		case now := <-ticker.C:
 			tick(now)
 		}
@@ -119,7 +145,7 @@ func readSenderReports(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver, 
 		}
 		for _, packet := range packets {
 			if report, isReport := packet.(*rtcp.SenderReport); isReport && report.SSRC == uint32(track.SSRC()) {
-				clock.addSenderReport(report.NTPTime, report.RTPTime)
+				clock.addSenderReport(report.NTPTime, report.RTPTime, time.Now())
 			}
 		}
 	}

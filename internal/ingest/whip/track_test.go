@@ -125,8 +125,8 @@ func TestSenderReportsAlignVideoWithDriftingAudio(t *testing.T) {
 			videoTimestamp, audioTimestamp := videoBase+uint32(elapsed.Seconds()*90000), audioBase+uint32(elapsed.Seconds()*audioRate)
 			if elapsed%(5*time.Second) == 2*time.Second {
 				ntpTime := uint64(4_000_000_000+elapsed/time.Second) << 32
-				video.addSenderReport(ntpTime, videoTimestamp)
-				audio.addSenderReport(ntpTime, audioTimestamp)
+				video.addSenderReport(ntpTime, videoTimestamp, testStart.Add(elapsed))
+				audio.addSenderReport(ntpTime, audioTimestamp, testStart.Add(elapsed))
 			}
 			audioTime, videoTime := audio.convert(audioTimestamp, testStart.Add(elapsed)), video.convert(videoTimestamp, testStart.Add(elapsed+videoDelay))
 			if videoTime <= previousTime || elapsed > 5*time.Second && (videoTime-audioTime).Abs() > 2*time.Millisecond {
@@ -144,10 +144,11 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 		var clock sessionClock
 		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 		var captureTimes []time.Duration
-		detector := pauseDetector{clock: audio, write: func(audioTime time.Duration, _ []byte) {
-			// Only a sender report shows a pause that is shorter than minAudioPause.
-			if elapsed := captureTimes[0]; pause > minAudioPause || elapsed >= 11*time.Second {
-				require.InDelta(t, initialTime+elapsed, audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
+		videoTimes := map[time.Duration]time.Duration{}
+		detector := timedWriter[struct{}]{clock: audio, write: func(audioTime time.Duration, _ struct{}) {
+			// Only sender reports show a pause that is shorter than minAudioPause. The second after it comes at 16 s.
+			if elapsed := captureTimes[0]; pause > minAudioPause || elapsed < pauseStart || elapsed >= 16500*time.Millisecond {
+				require.InDelta(t, videoTimes[elapsed], audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
 			}
 			captureTimes = captureTimes[1:]
 		}}
@@ -159,24 +160,27 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 			videoTimestamp, audioTimestamp := uint32(elapsed.Milliseconds()*90), uint32(audioElapsed.Milliseconds()*48)
 			if elapsed%(5*time.Second) == time.Second {
 				ntpTime := uint64(4_000_000_000+elapsed/time.Second) << 32
-				video.addSenderReport(ntpTime, videoTimestamp)
-				audio.addSenderReport(ntpTime, audioTimestamp)
+				video.addSenderReport(ntpTime, videoTimestamp, testStart.Add(elapsed))
+				audio.addSenderReport(ntpTime, audioTimestamp, testStart.Add(elapsed))
 			}
 			videoTime := video.convert(videoTimestamp, testStart.Add(elapsed))
-			require.InDelta(t, initialTime+elapsed, videoTime, float64(time.Millisecond), "video after %s, with a pause of %s", elapsed, pause)
+			if videoTimes[elapsed] = videoTime; pause > minAudioPause || elapsed < 16*time.Second {
+				require.InDelta(t, initialTime+elapsed, videoTime, float64(time.Millisecond), "video after %s, with a pause of %s", elapsed, pause)
+			}
 			if elapsed >= pauseStart && elapsed < pauseStart+pause {
 				continue
 			}
 			captureTimes = append(captureTimes, elapsed)
-			detector.addPacket(newAudioArrival(audioTimestamp, elapsed))
-			require.Less(t, len(captureTimes), steadyPacketCount, "held packets")
+			detector.addFrame(audioTimestamp, testStart.Add(elapsed), struct{}{})
+			require.Less(t, len(captureTimes), 12, "held packets")
 		}
 		require.Empty(t, captureTimes)
 	}
 }
 
-func newAudioArrival(timestamp uint32, elapsed time.Duration) arrival {
-	return arrival{Packet: &rtp.Packet{Header: rtp.Header{Timestamp: timestamp}}, arrivedAt: testStart.Add(elapsed)}
+// convert is addFrame for a frame that is not held.
+func (c *trackClock) convert(timestamp uint32, arrivedAt time.Time) time.Duration {
+	return c.addFrame(timestamp, arrivedAt)[0]
 }
 
 // After a pause of the node, or of only the audio's goroutine, the video's backlog can be read first.
@@ -186,13 +190,13 @@ func TestAudioThatHasWaitedInABufferKeepsItsTimes(t *testing.T) {
 		var clock sessionClock
 		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 		var writtenUntil, readUntil, elapsed time.Duration
-		detector := pauseDetector{clock: audio, write: func(audioTime time.Duration, _ []byte) {
+		detector := timedWriter[struct{}]{clock: audio, write: func(audioTime time.Duration, _ struct{}) {
 			require.Equal(t, initialTime+writtenUntil, audioTime)
 			writtenUntil += packetDuration
 		}}
 		readAudio := func(count int) {
 			for ; count > 0 && readUntil <= elapsed; count, readUntil = count-1, readUntil+packetDuration {
-				detector.addPacket(newAudioArrival(uint32(readUntil.Milliseconds()*48), elapsed))
+				detector.addFrame(uint32(readUntil.Milliseconds()*48), testStart.Add(elapsed), struct{}{})
 			}
 		}
 		for step := range 200 {
@@ -215,8 +219,8 @@ func TestVideoThatStartsLateIsAlignedByItsEarlierReport(t *testing.T) {
 	var clock sessionClock
 	video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 	audioTime := audio.convert(0, testStart)
-	audio.addSenderReport(4_000_000_000<<32, 0)
-	video.addSenderReport(4_000_000_000<<32, 500)
+	audio.addSenderReport(4_000_000_000<<32, 0, testStart)
+	video.addSenderReport(4_000_000_000<<32, 500, testStart)
 	require.Equal(t, audioTime, video.convert(500, testStart.Add(2*time.Second)))
 }
 
@@ -226,8 +230,8 @@ func TestVideoThatStartsLateIsAlignedSoonAfterItsFirstReport(t *testing.T) {
 	video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 	start := audio.convert(0, testStart)
 	previousTime := video.convert(0, testStart.Add(startDelay))
-	audio.addSenderReport(4_000_000_000<<32, 0)
-	video.addSenderReport(4_000_000_000<<32, 0)
+	audio.addSenderReport(4_000_000_000<<32, 0, testStart)
+	video.addSenderReport(4_000_000_000<<32, 0, testStart)
 	for elapsed := frameDuration; elapsed < 10*time.Second; elapsed += frameDuration {
 		videoTime := video.convert(uint32(elapsed.Milliseconds()*90), testStart.Add(max(elapsed, startDelay)))
 		require.Greater(t, videoTime, previousTime)
