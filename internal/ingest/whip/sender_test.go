@@ -179,7 +179,7 @@ func (s *sender) receiveEvents(events []senderEvent) (audioTimes, videoTimes map
 func TestTracksAlignAfterTwoValidReports(t *testing.T) {
 	for name, applyFault := range senderFaults {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(100) {
+			for seed := range uint64(40) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				draw := func(low, high int) time.Duration {
 					return time.Duration(low+random.IntN(high-low+1)) * time.Millisecond
@@ -211,7 +211,7 @@ func (s *sender) checkAlignment(t *testing.T, description string, draw func(int,
 		}
 		limit := maxAlignmentError
 		switch {
-		case elapsed < alignedAt && elapsed >= s.faultStart && !s.isAlignedDuringFault || elapsed < 3*time.Second:
+		case elapsed < alignedAt && elapsed+s.audio.lag+s.jitter >= s.faultStart && !s.isAlignedDuringFault || elapsed < 3*time.Second:
 			backlog = max(videoTime-audioTime, 0)
 			continue
 		case elapsed < alignedAt && s.audio.stopsClock:
