@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func requestFile(t *testing.T, d downloads, content string, isFinal bool, fields ...string) *httptest.ResponseRecorder {
@@ -46,4 +47,11 @@ func TestDownloadOfAnUnknownVersionResumesOnlyIfTheRecordingIsFinal(t *testing.T
 		d.recordResponse(httptest.NewRequest(http.MethodGet, "/recording.mp4", nil), download{isFinal: isFinal})
 		require.Equal(t, expected, requestFile(t, d, "first", true, "Range", "bytes=2-").Code, "after a response without a length")
 	}
+}
+
+func TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-37", func(t *testing.T) {
+		requestFile(t, newDownloads(), "first", false)
+		require.Equal(t, http.StatusOK, requestFile(t, newDownloads(), "second", true, "Range", "bytes=2-").Code)
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
@@ -164,5 +165,22 @@ func TestNewFeedKeepsTheFormOfItsBudgetUntilThePlanPlacesIt(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		v.requireStreamed(topTrack, h.newest.Load()-5, h.newest.Load()-1, chunkDelay+siteDelay)
 		v.requireComplete(topTrack, 0, h.newest.Load()-1, steadyPause)
+	})
+}
+
+func TestLowestPresentRenditionPassesTheCap(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-25", func(t *testing.T) {
+		simulate(t, 1, func(s *simulation) {
+			s.startHost(testChannel).editEntry.Store(new(func(entry *media.IndexEntry) {
+				for position := range entry.Tracks {
+					entry.Tracks[position].Present = entry.Tracks[position].Track != lowTrack
+				}
+			}))
+			v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+			time.Sleep(2 * time.Second)
+			s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: plan.LowestRendition}, true)
+			time.Sleep(2 * maxWithdrawalTime)
+			require.True(s.t, v.Reachable().Contains(middleTrack))
+		})
 	})
 }

@@ -382,3 +382,34 @@ func TestCookie(t *testing.T) {
 		}
 	})
 }
+
+func TestStandardServerTimesOutAMissingBody(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	server := startTestServer(t, Options{UsesStandardLibrary: true, HeaderTimeout: timeout, IdleTimeout: timeout})
+	connection, reader := dialTestServer(t, server.plainAddress)
+	_, err := io.WriteString(connection, "POST /bytes?9 HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\n\r\n")
+	require.NoError(t, err)
+	_, err = io.ReadAll(reader)
+	require.NoError(t, err)
+}
+
+func TestStreamOutlivesTheHeaderTimeout(t *testing.T) {
+	const timeout = time.Second
+	server := startTestServer(t, Options{UsesStandardLibrary: true, HeaderTimeout: timeout})
+	var responses []*http.Response
+	for _, isHTTP2 := range []bool{false, true} {
+		transport := &http.Transport{Protocols: &http.Protocols{}}
+		transport.Protocols.SetHTTP1(!isHTTP2)
+		transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
+		response, err := (&http.Client{Transport: transport}).Get("http://" + server.plainAddress + "/stream?9")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		responses = append(responses, response)
+	}
+	time.Sleep(2 * timeout)
+	server.setVersion(1)
+	for _, response := range responses {
+		_, err := io.ReadFull(response.Body, make([]byte, 9))
+		require.NoError(t, err, response.Proto)
+	}
+}

@@ -18,14 +18,14 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range listeners {
 		server := &http.Server{
-			Handler:           standardHandler{options},
-			TLSConfig:         listener.TLS.Clone(),
-			ReadHeaderTimeout: options.HeaderTimeout,
-			IdleTimeout:       options.IdleTimeout,
-			MaxHeaderBytes:    maxHeaderBytes,
-			HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: options.WriteTimeout},
-			Protocols:         &http.Protocols{},
-			ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+			Handler:        standardHandler{options},
+			TLSConfig:      listener.TLS.Clone(),
+			ReadTimeout:    options.HeaderTimeout,
+			IdleTimeout:    options.IdleTimeout,
+			MaxHeaderBytes: maxHeaderBytes,
+			HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: options.WriteTimeout},
+			Protocols:      &http.Protocols{},
+			ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 				return context.WithValue(ctx, connectionKey{}, &standardConnection{
 					socket: exclusiveSocket{Socket: configureConnection(connection), remoteAddress: connection.RemoteAddr()},

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestEventDuringAShortReconnectKeepsItsTime(t *testing.T) {
@@ -40,4 +41,21 @@ func TestEventsBeforeTheEndOfAStalledShowKeepTheirTimes(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 	require.Equal(t, 1, s.countEntries(func(entry *media.IndexEntry) bool { return entry.EndOfShow }))
+}
+
+func TestEventDoesNotWaitForTheMediaOfASlowUplink(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-24", func(t *testing.T) {
+		const showDuration, eventTime, requestTimeout = 40 * time.Second, 25 * time.Second, 8 * time.Second
+		s, audio := newSimulation(t), generateAudio(48000, 0, showDuration)
+		for _, frame := range audio {
+			frame.sendAt = frame.sendAt * 5 / 3
+		}
+		countSent := func(end time.Duration) int {
+			return slices.IndexFunc(audio, func(frame *hostFrame) bool { return frame.sendAt > end })
+		}
+		s.publish(audio[:countSent(eventTime)])
+		require.NoError(t, s.cutter.AddEvent(media.Event{ID: "close"}, s.getTime()))
+		s.sendFrames(audio[countSent(eventTime):countSent(eventTime+requestTimeout)])
+		require.Equal(t, 1, s.countEntries(func(entry *media.IndexEntry) bool { return len(entry.Events) > 0 }))
+	})
 }

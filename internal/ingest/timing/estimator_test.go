@@ -12,6 +12,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -265,4 +266,15 @@ func TestGapInWhichATracksLagEndsKeepsItsTimestamps(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTracksWithJitteringTimestampsAreAtMostOneFrameApart(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		const jitter = 45 * time.Millisecond
+		for seed := range uint64(50) {
+			show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, random: rand.New(rand.NewPCG(seed, 0))}
+			frames := show.run(t, func(media.Track, int, time.Duration) time.Duration { return show.drawBetween(-jitter, jitter) })
+			requireAligned(t, frames, 0, show.videoInterval)
+		}
+	})
 }

@@ -519,3 +519,25 @@ func TestStoppingNodeWaitsUntilStockPlayersHaveReadItsSteeringManifest(t *testin
 	f.service.Drain(t.Context())
 	assert.Greater(t, time.Since(start), time.Duration(manifest.TTL)*time.Second)
 }
+
+func TestFullNodeRefusesANewViewerWhoClaimsToReconnect(t *testing.T) {
+	knownbug.ExpectFailure(t, "SEC-15", func(t *testing.T) {
+		f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 1}})
+		f.putParts(1)
+		f.openPush("push?tracks=audio").expect("entry 0", "init audio", "audio 0")
+		f.waitUntil("the node is full", func() bool { return f.get("session").status == http.StatusServiceUnavailable })
+		require.Equal(t, http.StatusServiceUnavailable, f.get("session?from=1").status)
+	})
+}
+
+func TestStockPlayerWithAValidTokenContinuesWhenTheChannelBecomesPrivate(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-21", func(t *testing.T) {
+		f := newFixture(t, servicetest.Options{})
+		f.putParts(8)
+		token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
+		require.NoError(t, err)
+		playlistURL := f.formatURL("%s", listURIs(f.get("index.m3u8?token=%s", token).body)[0])
+		f.makePrivate()
+		require.Equal(t, http.StatusOK, f.getURL(playlistURL+"?_HLS_msn=0").status)
+	})
+}
