@@ -76,6 +76,8 @@ func TestOriginThatSavesNothingRefusesNoRepeatableEvent(t *testing.T) {
 	f := newFixture(t)
 	f.startHost(nil)
 	f.waitForPartsAt("a", 3)
+	_, err := f.appendEvent("bid", 10) // The origin then knows the earlier IDs, and needs no follower to apply its quota.
+	require.NoError(t, err)
 	stored, _ := f.services.Load("a")
 	origin := stored.(*Service)
 	f.cluster.Stop("b")
