@@ -396,7 +396,7 @@ func TestStandardServerTimesOutAMissingBody(t *testing.T) {
 func TestStreamOutlivesTheHeaderTimeout(t *testing.T) {
 	const timeout = time.Second
 	server := startTestServer(t, Options{UsesStandardLibrary: true, HeaderTimeout: timeout})
-	var responses []*http.Response
+	var bodies []io.Reader
 	for _, isHTTP2 := range []bool{false, true} {
 		transport := &http.Transport{Protocols: &http.Protocols{}}
 		transport.Protocols.SetHTTP1(!isHTTP2)
@@ -404,12 +404,12 @@ func TestStreamOutlivesTheHeaderTimeout(t *testing.T) {
 		response, err := (&http.Client{Transport: transport}).Get("http://" + server.plainAddress + "/stream?9")
 		require.NoError(t, err)
 		defer response.Body.Close()
-		responses = append(responses, response)
+		bodies = append(bodies, response.Body)
 	}
 	time.Sleep(2 * timeout)
 	server.setVersion(1)
-	for _, response := range responses {
-		_, err := io.ReadFull(response.Body, make([]byte, 9))
-		require.NoError(t, err, response.Proto)
+	for _, body := range bodies {
+		_, err := io.ReadFull(body, make([]byte, 9))
+		require.NoError(t, err)
 	}
 }

@@ -65,7 +65,7 @@ func (s *transportStream) applyProgramMap(declared []*astits.PMTElementaryStream
 		switch codec, isKnown := findCodec(ignored); {
 		case isKnown && (codec.IsVideo && !hasVideo || !codec.IsVideo && !hasAudio):
 			return codec
-		case !isKnown && !(hasAudio && hasVideo) && !s.hasReportedUnknownStream:
+		case !isKnown && (!hasAudio || !hasVideo) && !s.hasReportedUnknownStream:
 			s.hasReportedUnknownStream = true
 			s.queue.ReportMalformed(false, fmt.Errorf("PID %d is ignored: its stream type %#02x names no known codec, expected H.264 or AAC", ignored.ElementaryPID, uint8(ignored.StreamType)))
 		}
