@@ -141,7 +141,8 @@ func (a *allocator) reduceCutoff(now time.Duration, cutoff int) {
 // startSettling applies cutoff and starts settlingTime. Viewers who lose a rendition ask for a lower
 // one, whose demand is not known yet. Each wrong guess would cost them a keyframe.
 func (a *allocator) startSettling(now time.Duration, cutoff int) {
-	if a.cutoff >= bucketCount && now > a.settledAt {
+	// The demand of a rendition that has just been on trial is known, and a short history would miss its keyframes.
+	if a.cutoff >= bucketCount && now > max(a.settledAt, a.backoff.trialEndsAt) {
 		a.shortenHistory(maxBacklog)
 	}
 	a.cutoff, a.loweredAt, a.settledAt = cutoff, now, now+settlingTime

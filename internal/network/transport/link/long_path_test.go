@@ -6,7 +6,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sobel-market/livedge/internal/network/transport/ratecontrol"
 )
+
+// The full queue of a narrow cap is level, and its link sends too few datagrams to show the loss.
+func TestRoundTripThatRoseGraduallyIsALongPathOnlyAfterSeconds(t *testing.T) {
+	const excess, sampleInterval = time.Second, 100 * ms
+	for step, expected := range map[time.Duration]time.Duration{excess / 2: longPathTime, excess / 10: gradualPathTime} {
+		var detector longPathDetector
+		var feedback ratecontrol.Feedback
+		for delay := time.Duration(0); !detector.observe(feedback, delay, 1e4); delay = min(delay+step, excess) {
+			feedback.SentAt, feedback.SentCount = feedback.SentAt+sampleInterval, feedback.SentCount+2
+		}
+		assert.Equal(t, expected, feedback.SentAt-excess/step*sampleInterval, "steps of %s", step)
+	}
+}
 
 func TestMuchLongerPathCarriesAllMedia(t *testing.T) {
 	for _, delay := range []time.Duration{550 * ms, 900 * ms, 1200 * ms} {
