@@ -80,15 +80,14 @@ func (a *allocator) update(now time.Duration, budget float64, hasDrained bool, o
 		}
 	}
 	if a.isShedding() && backlog < targetBacklog/4 && now-a.loweredAt > raiseDelay {
-		admittedRate := a.measureRateBelow(a.cutoff)
-		cutoff := a.findCutoff(admittedRate + (utilization*budget-admittedRate)/(1+a.backoff.getMargin(now)))
+		cutoff := a.backoff.findCutoff(now, &a.demandMeter, a.cutoff, utilization*budget)
 		if now < a.settledAt && cutoff < bandBuckets {
 			cutoff = min(cutoff, bucketCount)
 		}
 		a.cutoff = max(a.cutoff, cutoff)
 	}
 	if a.cutoff != previousCutoff {
-		a.backoff.observeChange(now, a.measureRateBelow(previousCutoff), a.measureRateBelow(a.cutoff))
+		a.backoff.observeChange(now, &a.demandMeter, previousCutoff, a.cutoff)
 	}
 	if a.limit = max(min(a.limit, bandBuckets), a.cutoff); now-a.loweredAt > gracePeriod {
 		a.limit = a.cutoff

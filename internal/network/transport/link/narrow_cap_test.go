@@ -88,23 +88,44 @@ func TestLinkRarelyPadsAQueueThatAudioFills(t *testing.T) {
 	assert.Less(t, paddedSecondCount, 10, "of 20 seconds")
 }
 
+// newBackoffDemand returns the demand of channelCount channels with two renditions. Each has 100 bytes a second, as has the audio of all.
+func newBackoffDemand(channelCount int) *demandMeter {
+	demand := &demandMeter{weight: 1, totalTime: 1}
+	demand.addDemand(NewPriority(Audio, 0, 0), 100)
+	for channel := range uint16(channelCount) {
+		for rank := range uint8(2) {
+			demand.addDemand(NewPriority(Video, rank, channel<<8), 100)
+		}
+	}
+	return demand
+}
+
 func TestMarginGrowsWithFailedRaisesAndEndsWithOneThatLasts(t *testing.T) {
 	var backoff raiseBackoff
-	now := time.Hour
-	backoff.observeChange(now, 200, 100)
+	now, demand := time.Hour, newBackoffDemand(1)
+	backoff.observeChange(now, demand, noCutoffBucket, 0)
 	assert.Zero(t, backoff.getMargin(now), "the onset of a cap is no failed raise")
-	backoff.observeChange(now, 100, 110)
-	backoff.observeChange(now, 110, 100)
-	assert.Zero(t, backoff.getMargin(now), "a small step")
 	for _, expected := range []float64{marginStep, maxMargin, maxMargin} {
-		backoff.observeChange(now, 100, 200)
+		backoff.observeChange(now, demand, 0, bucketCount)
 		now += time.Second
-		backoff.observeChange(now, 200, 100)
+		backoff.observeChange(now, demand, bucketCount, 0)
 		assert.Equal(t, expected, backoff.getMargin(now))
 	}
+	assert.Zero(t, backoff.findCutoff(now, demand, 0, 340))
+	assert.Equal(t, bucketCount, backoff.findCutoff(now, demand, 0, 360))
 	assert.Equal(t, maxMargin-marginStep, backoff.getMargin(now+marginDecayTime))
-	backoff.observeChange(now, 100, 200)
-	now += raiseTrialTime
-	backoff.observeChange(now, 200, 400)
+	backoff.observeChange(now, demand, 0, bucketCount)
+	assert.Zero(t, backoff.getMargin(now+raiseTrialTime))
+}
+
+func TestMarginDoesNotDelayTheLowestRenditionsOfSeveralChannels(t *testing.T) {
+	var backoff raiseBackoff
+	now, demand := time.Hour, newBackoffDemand(2)
+	backoff.observeChange(now, demand, 1, bucketCount)
+	backoff.observeChange(now, demand, bucketCount, 1)
 	assert.Zero(t, backoff.getMargin(now))
+	backoff.observeChange(now, demand, bucketCount, noCutoffBucket)
+	backoff.observeChange(now, demand, noCutoffBucket, 0)
+	assert.Positive(t, backoff.getMargin(now))
+	assert.Equal(t, bucketCount, backoff.findCutoff(now, demand, 0, 310), "the failed raise was of higher renditions")
 }
