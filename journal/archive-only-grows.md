@@ -11,7 +11,7 @@
 | `TestRestoreKeepsWhatTheArchiveHas` | 87 | 0 |
 | `TestTwoClustersShareAnArchive` | 85 | 0 |
 
-The tests gained checks between the two columns.
+The tests gained checks between the two columns. The final code passed 500 seeds of each, and 40 runs of the whole package.
 
 ## Options
 
