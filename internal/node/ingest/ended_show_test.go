@@ -52,7 +52,10 @@ func TestEventBetweenShowsIsNotSavedInTheNextGeneration(t *testing.T) {
 	entries := f.readEntries()
 	first := entries[slices.IndexFunc(entries, func(entry media.IndexEntry) bool { return entry.Index == media.FirstIndex(2) })]
 	// The next origin cannot tell from its tail whether the generation continues a show.
-	f.cluster.Stop(f.getStatus().Origin)
+	lostOrigin := f.getStatus().Origin
+	f.cluster.Stop(lostOrigin)
+	// The outcome of a call that was sent to the lost origin is unknown.
+	f.waitUntil(func() bool { return isSilent(f.cluster.Node("d").Environment, lostOrigin) })
 	for id, eventTime := range map[string]time.Time{"between": receivedAt, "before-first-entry": first.CaptureTime.Add(time.Millisecond)} {
 		request := appendEventRequest{Channel: testChannel, Event: media.Event{ID: id, Type: "bid"}, ReceivedAt: eventTime, Generation: 1}
 		result, _, err := callOrigin[appendEventRequest, appendEventResult](t.Context(), f.cluster.Node("d").Environment, testChannel, methodAppendEvent, request)
