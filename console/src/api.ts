@@ -105,7 +105,7 @@ export interface ClusterNode {
   drained: boolean;
   replica_count: number;
   viewer_count?: number;
-  hosts?: { channel: string }[];
+  hosts?: { channel: string; protocol: string }[];
   rtmp_url?: string;
   ingest_url?: string;
   http_url?: string;

@@ -77,6 +77,12 @@ function PublishUrl({ channel, nodes }: { channel: Channel; nodes: ClusterNode[]
   );
 }
 
+/** Returns the protocol of the channel's host if that cannot resend frames, for which the release is always "saved". */
+function findDirectProtocol(channel: Channel, nodes: ClusterNode[]): string | undefined {
+  const hosts = nodes.flatMap((node) => node.hosts ?? []);
+  return hosts.find((host) => host.channel === channel.id && host.protocol !== "native")?.protocol.toUpperCase();
+}
+
 interface ActionsProps {
   channel: Channel;
   nodes: ClusterNode[];
@@ -90,6 +96,10 @@ export function ChannelActions(props: ActionsProps): JSX.Element {
   const { channel } = props;
   const path = `/v1/channels/${channel.id}`;
   const isImmediate = channel.release === "immediate";
+  const directProtocol = findDirectProtocol(channel, props.nodes);
+  const releaseLimit = directProtocol
+    ? `This has no effect on the present host, which connects by ${directProtocol}.`
+    : "This has no effect on a host that connects directly by RTMP, SRT or WHIP.";
   const deleteChannel = async (): Promise<void> => {
     await callApi(path, "DELETE");
     keyResponses.delete(channel.id);
@@ -116,7 +126,7 @@ export function ChannelActions(props: ActionsProps): JSX.Element {
           warning={
             isImmediate
               ? undefined
-              : "Viewers get frames sooner. If the origin's site and the host fail together, the recording can lack the last of them."
+              : `${releaseLimit} With a native or browser host, viewers get frames sooner. If the origin's site and the host fail together, the recording can lack the last of them.`
           }
           run={() => callApi(path, "PATCH", { release: isImmediate ? "saved" : "immediate" })}
         />

@@ -106,6 +106,10 @@ export function ChannelList({
     if (firstId && !selection.get("channel")) selection.set({ channel: firstId });
   }, [value === undefined]);
   const total = value?.total ?? 0;
+  const pageCount = Math.max(Math.ceil(total / pageSize), 1);
+  useEffect(() => {
+    if (value && page >= pageCount) selection.set({ page: pageCount > 1 ? String(pageCount - 1) : "" });
+  }, [value]);
   const tools = (
     <>
       <input
@@ -167,8 +171,8 @@ export function ChannelList({
       </div>
       <footer>
         <span class="muted page-status">
-          {formatCount(total, "channel")}
-          {total > pageSize && `, page ${page + 1} of ${Math.ceil(total / pageSize)}`}
+          {value && !error ? formatCount(total, "channel") : "Number of channels unknown"}
+          {total > pageSize && `, page ${page + 1} of ${pageCount}`}
           {filter.known === "true" && !!value?.unknown_count && (
             <span class="warning"> · {value.unknown_count.toLocaleString("en")} more in an unknown state</span>
           )}

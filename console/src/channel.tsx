@@ -67,10 +67,16 @@ function Player({ channel, edge, nodes }: { channel: Channel; edge: ClusterNode;
   );
 }
 
-function explainMissingDelay(showState: string | undefined, feed: Feed | undefined, siteState?: string): string {
+function explainMissingDelay(
+  showState: string | undefined,
+  placement: Polled<Placement>,
+  feed: Feed | undefined,
+  siteState?: string,
+): string {
   if (siteState === "unknown" || siteState === "unreachable") return "the site does not report";
   if (showState === "ended") return "the show is off air";
   if (showState === "reconnecting") return "the host is not connected";
+  if (!placement.value || placement.error) return "the placement is unknown";
   return feed ? "no media of the host has reached the site in the last second" : "the site reports no viewer of this channel";
 }
 
@@ -110,7 +116,7 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
   );
   return (
     <>
-      <Panel id="channel" title={id} tools={tools} error={placement.error}>
+      <Panel id="channel" title={id} tools={tools} error={error ?? placement.error}>
         {/* A frame that failed to load stays an error page, so a change of the edge's state replaces it. */}
         {edge && <Player key={`${edge.name} ${edge.state}`} channel={channel} edge={edge} nodes={nodes} />}
         {!edge && edges.length > 0 && <p class="warning">No player: no edge node of {site} answers.</p>}
@@ -131,11 +137,11 @@ export function ChannelPanels({ id, overview, nodes, selection }: ChannelProps):
         ) : (
           <p class="muted">
             No delay is known at {site}:{" "}
-            {explainMissingDelay(showState, feed, listSites(overview).find(({ name }) => name === site)?.state)}.
+            {explainMissingDelay(showState, placement, feed, listSites(overview).find(({ name }) => name === site)?.state)}.
           </p>
         )}
       </Panel>
-      <PlacementPanel channelId={id} placement={placement} onSelectSite={selectSite} />
+      <PlacementPanel channelId={id} placement={placement} isFrozen={overview.policy.frozen} onSelectSite={selectSite} />
     </>
   );
 }

@@ -6,12 +6,15 @@ import { countViewers, SkipLink } from "./common";
 import { DelayChart } from "./delay-chart";
 import { formatCount } from "./labels";
 import { PolicyControl } from "./placement";
-import { Problems } from "./problems";
+import { describeUnhealthy, Problems } from "./problems";
 import { listSites, Regions, sumViewers } from "./regions";
 import { useSelection } from "./selection";
 import { useTestbed } from "./testbed";
 import { Timeline } from "./timeline";
 import { type CountAccuracy, CountAccuracyContext, getCountAccuracy } from "./viewer-count";
+
+/** A token is printable ASCII. fetch throws on some other characters. */
+const tokenPattern = "\\s*[!-~]+\\s*";
 
 function TokenForm({ message }: { message?: string }): JSX.Element {
   const submit = (event: SubmitEvent): void => {
@@ -23,7 +26,7 @@ function TokenForm({ message }: { message?: string }): JSX.Element {
     <form class="panel" onSubmit={submit}>
       <h1>livedge</h1>
       <label>
-        API token <input name="token" type="password" required pattern="\s*[!-~]+\s*" autofocus />
+        API token <input name="token" type="password" required pattern={tokenPattern} autofocus />
       </label>
       <p role="alert" class="warning">
         {message}
@@ -47,6 +50,7 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const nodeError = error ?? polledNodes.error;
   const channelId = selection.get("channel");
+  const unhealthy = error ? "" : describeUnhealthy(overview);
   const accuracy = error ? "unknown" : getCountAccuracy(overview, nodes);
   return (
     <CountAccuracyContext.Provider value={accuracy}>
@@ -57,7 +61,12 @@ function Dashboard({ overview, error }: { overview: Overview; error?: Error }): 
         <a href="#problems" class={nodeError || readyCount < nodes.length ? "warning" : ""}>
           {nodeError || nodes.length === 0 ? "nodes unknown" : `${readyCount} of ${nodes.length} nodes ready`}
         </a>
-        <PolicyControl policy={overview.policy} />
+        {unhealthy && (
+          <a href="#regions" class="warning">
+            {unhealthy}
+          </a>
+        )}
+        <PolicyControl policy={overview.policy} error={error} />
       </header>
       <main>
         <div>
@@ -99,7 +108,14 @@ function storeFragmentToken(): boolean {
   return true;
 }
 
+function Page(): JSX.Element {
+  const token = sessionStorage.getItem(tokenStorageKey);
+  if (!token) return <TokenForm />;
+  if (new RegExp(`^${tokenPattern}$`).test(token)) return <Console />;
+  return <TokenForm message="The link's token has a character that no token has. The link may be incomplete." />;
+}
+
 storeFragmentToken();
 // A URL that differs only in its fragment does not load the page again.
 addEventListener("hashchange", () => storeFragmentToken() && location.reload());
-render(sessionStorage.getItem(tokenStorageKey) ? <Console /> : <TokenForm />, document.body);
+render(<Page />, document.body);

@@ -15,17 +15,20 @@ import {
 } from "./labels";
 import { ViewerCount } from "./viewer-count";
 
-function formatPin(pin: Pin): string {
+export function formatPin(pin: Pin): string {
   return `${formatAssignment(pin)}${pin.sites ? ` at ${pin.sites.join(", ")}` : ""}`;
 }
 
+function describePolicy({ frozen, pin }: Overview["policy"]): string {
+  return `${frozen ? "frozen" : "automatic"}${pin ? `, all channels pinned to ${formatPin(pin)}` : ""}`;
+}
+
 /** The state of placement in the whole cluster, and the button that freezes it. */
-export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.Element {
+export function PolicyControl({ policy, error }: { policy: Overview["policy"]; error?: Error }): JSX.Element {
   return (
     <span id="policy">
-      <span class={policy.frozen || policy.pin ? "warning" : "muted"}>
-        Placement {policy.frozen ? "frozen" : "automatic"}
-        {policy.pin && `, all channels pinned to ${formatPin(policy.pin)}`}
+      <span class={error || policy.frozen || policy.pin ? "warning" : "muted"}>
+        Placement {error ? "unknown" : describePolicy(policy)}
       </span>{" "}
       <ActionButton
         name="freeze"
@@ -37,7 +40,7 @@ export function PolicyControl({ policy }: { policy: Overview["policy"] }): JSX.E
   );
 }
 
-function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(): void }): JSX.Element {
+function PinDialog(props: { channelId: string; path: string; pin?: Pin; isFrozen: boolean; onClose(): void }): JSX.Element {
   const [cut, setCut] = useState(String(props.pin?.cut ?? defaultCut));
   const [cap, setCap] = useState(String(props.pin?.rendition_cap ?? 0));
   const [chunkLength, setChunkLength] = useState(String(props.pin?.chunk_ms ?? 0));
@@ -64,23 +67,26 @@ function PinDialog(props: { channelId: string; path: string; pin?: Pin; onClose(
       <Selector label="Renditions" name="cap" value={cap} options={Object.entries(capLabels)} onSelect={setCap} />
       {Number(cap) === audioOnlyCap && (
         <p role="alert" class="warning">
-          Every viewer at {sites?.join(", ") ?? "every site"} loses the video until the pin is removed.
+          Every viewer at {sites?.join(", ") ?? "every site"} loses the video until the pin is removed
+          {props.isFrozen && " and placement is unfrozen"}.
         </p>
       )}
     </Dialog>
   );
 }
 
-function PinControl({ channelId, pin, hasOwnPin }: { channelId: string; pin?: Pin; hasOwnPin?: boolean }): JSX.Element {
+function PinControl({ channelId, placement: { value, error }, isFrozen }: Omit<PlacementProps, "onSelectSite">): JSX.Element {
+  const pin = value?.pin;
+  const pinState = pin ? `Pinned to ${formatPin(pin)}` : "Not pinned";
   const path = `/v1/channels/${channelId}/placement/pin`;
   const renderDialog = (close: () => void): JSX.Element => (
-    <PinDialog channelId={channelId} path={path} pin={pin} onClose={close} />
+    <PinDialog channelId={channelId} path={path} pin={pin} isFrozen={isFrozen} onClose={close} />
   );
   return (
     <>
-      <span class={pin ? "warning" : "muted"}>{pin ? `Pinned to ${formatPin(pin)}` : "Not pinned"}</span>
+      <span class={pin ? "warning" : "muted"}>{value && !error ? pinState : "Pin unknown"}</span>
       <DialogButton name="pin" label="Pin" renderDialog={renderDialog} />
-      {hasOwnPin && <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />}
+      {value?.has_own_pin && <ActionButton name="unpin" label="Unpin" run={() => callApi(path, "DELETE")} />}
     </>
   );
 }
@@ -91,11 +97,12 @@ function formatGain({ delay_ms: delay, edge_cpu_cores: cores }: Gain): string {
 
 /** Returns what a feed's chunks gain and cost against whole parts, or else what single frames would. */
 function explainGain({ gain, single_frames_gain: framesGain }: Feed): string {
-  if (gain && gain.delay_ms > 0) return ` · gains ${formatGain(gain)}`;
+  if (gain && gain.delay_ms > 0) return ` · gains ${formatGain(gain)} against whole parts`;
   return framesGain && framesGain.delay_ms > 0 ? ` · single frames would gain ${formatGain(framesGain)}` : "";
 }
 
-function explainPlacement({ reason, dwell_ms: dwell }: Feed): string {
+function explainPlacement({ reason, dwell_ms: dwell }: Feed, isFrozen: boolean): string {
+  if (reason === "released" && isFrozen) return `${formatReason(reason)}, but placement is frozen`;
   const wait = reason === "released" && dwell ? `, and stages can move in ${Math.ceil(dwell / 1000)} s` : "";
   return formatReason(reason) + wait;
 }
@@ -103,11 +110,13 @@ function explainPlacement({ reason, dwell_ms: dwell }: Feed): string {
 interface PlacementProps {
   channelId: string;
   placement: Polled<Placement>;
+  isFrozen: boolean;
   onSelectSite(site: string): void;
 }
 
-export function PlacementPanel({ channelId, placement: { value, error }, onSelectSite }: PlacementProps): JSX.Element {
-  const tools = <PinControl channelId={channelId} pin={value?.pin} hasOwnPin={value?.has_own_pin} />;
+export function PlacementPanel({ channelId, placement, isFrozen, onSelectSite }: PlacementProps): JSX.Element {
+  const { value, error } = placement;
+  const tools = <PinControl channelId={channelId} placement={placement} isFrozen={isFrozen} />;
   return (
     <Panel id="placement" title="Placement" tools={tools} error={error}>
       <table>
@@ -129,7 +138,7 @@ export function PlacementPanel({ channelId, placement: { value, error }, onSelec
                   </button>
                 </td>
                 <td class="text">
-                  {formatAssignment(feed)} <span class="muted">· {explainPlacement(feed) + explainGain(feed)}</span>
+                  {formatAssignment(feed)} <span class="muted">· {explainPlacement(feed, isFrozen) + explainGain(feed)}</span>
                 </td>
                 <td class={countLateAtSite(feed) > 0 ? "number wide warning" : "number wide muted"}>
                   <ViewerCount count={countViewers(feed.viewers)} /> {countViewers(feed.viewers) === 1 ? "viewer" : "viewers"}

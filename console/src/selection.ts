@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 
 type Key = "channel" | "site" | "search" | "live" | "sort" | "page" | "events";
 
@@ -11,6 +11,11 @@ export interface Selection {
 
 export function useSelection(): Selection {
   const [parameters, setParameters] = useState(new URLSearchParams(location.search));
+  useEffect(() => {
+    const readLocation = (): void => setParameters(new URLSearchParams(location.search));
+    addEventListener("popstate", readLocation);
+    return () => removeEventListener("popstate", readLocation);
+  }, []);
   return {
     get: (key) => parameters.get(key) ?? "",
     set(values) {

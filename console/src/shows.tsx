@@ -25,7 +25,7 @@ function ShowRow({ show, query }: { show: ListedShow; query: string }): JSX.Elem
     <tr>
       <th>{show.start.slice(0, 19).replace("T", " ")}</th>
       <td class="number">
-        {show.end ? `${((Date.parse(show.end) - Date.parse(show.start)) / 60_000).toFixed(1)} min` : "on air"}
+        {show.end ? `${((Date.parse(show.end) - Date.parse(show.start)) / 60_000).toFixed(1)} min` : "not ended"}
       </td>
       <td class="number">{show.peak_viewers.toLocaleString("en")}</td>
       <td class="number">{Math.round(show.viewing_seconds / 60).toLocaleString("en")} min</td>
@@ -57,7 +57,7 @@ export function ShowsDialog({ channel, onClose }: { channel: Channel; onClose():
   return (
     <Dialog title={`Shows of ${channel.id}`} onClose={onClose}>
       {error && <p class="warning">{error.message}</p>}
-      {value?.shows.length === 0 && <p class="muted">The channel has had no show.</p>}
+      {!error && value?.shows.length === 0 && <p class="muted">The channel has had no show.</p>}
       {!!value?.shows.length && (
         <div class="scroller">
           <table id="shows">

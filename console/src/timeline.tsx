@@ -45,7 +45,7 @@ export function Timeline({ selection }: { selection: Selection }): JSX.Element {
   return (
     <Panel id="timeline" title="Timeline" tools={tools} error={error}>
       <div class="scroller">
-        {value?.events.length === 0 && <p class="muted">Nothing has happened yet.</p>}
+        {!error && value?.events.length === 0 && <p class="muted">Nothing has happened yet.</p>}
         <table>
           <tbody>
             {value?.events.map((event) => (
