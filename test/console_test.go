@@ -224,6 +224,8 @@ func TestWatchPageControls(t *testing.T) {
 	tab.saveScreenshot("watch")
 	tab.press("#full-screen-button")
 	tab.waitForCondition("document.fullscreenElement?.id === 'stage'")
+	tab.waitForCondition("((box) => box?.top > 0 && box.bottom < $('#pause-button').getBoundingClientRect().top)($(':fullscreen #events li')?.getBoundingClientRect())")
+	tab.saveScreenshot("watch-full-screen")
 
 	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels/show/end", nil, nil))
 	tab.waitForText("#notice-title", "The show has ended")

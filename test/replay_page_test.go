@@ -60,6 +60,11 @@ func TestPagesShowThumbnailsAndPlayAReplayWithItsBids(t *testing.T) {
 		tab.waitUntilTrue(fmt.Sprintf("!video.seeking && video.readyState >= 2 && document.querySelectorAll('#events li').length === %d", step.expectedCount))
 	}
 	tab.waitForText("#events li", "amount: <b>40")
+	// A seek whose media does not arrive has no end.
+	evaluate[bool](tab, "Object.defineProperty(video, 'seeking', {value: true, configurable: true}), true")
+	tab.waitForText("#notice-title", "has not loaded")
+	evaluate[bool](tab, "delete video.seeking")
+	tab.waitForText("#state-badge", "Replay")
 	link := running.APIURL + api.callObject(201, "POST /v1/channels/auction/recording-links", "")["path"].(string)
 	evaluate[bool](tab, fmt.Sprintf("globalThis.clip = Object.assign(document.createElement('video'), {src: %q, preload: 'auto', currentTime: 7}), true", link))
 	tab.waitUntilTrue(fmt.Sprintf("Math.abs(clip.duration - %f) < 0.5 && clip.readyState >= 2 && clip.currentTime === 7", show.End.Sub(show.Start).Seconds()))

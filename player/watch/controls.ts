@@ -85,13 +85,23 @@ function connectFullScreen(video: VideoElement): void {
     else if (document.fullscreenEnabled) void getElement("stage").requestFullscreen();
     else video.webkitEnterFullscreen?.();
   });
-  document.addEventListener("fullscreenchange", () => setText(button.id, document.fullscreenElement ? "Exit" : "Full screen"));
+  const eventPanel = getElement("events").parentElement as HTMLElement;
+  const pageContent = eventPanel.parentElement;
+  document.addEventListener("fullscreenchange", () => {
+    setText(button.id, document.fullscreenElement ? "Exit" : "Full screen");
+    // Only the descendants of the stage are visible in full screen.
+    (document.fullscreenElement ? getElement("stage") : pageContent)?.append(eventPanel);
+  });
 }
 
 export function connectControls(video: HTMLVideoElement, playback: Playback): void {
   connectPause(video, playback);
   connectVolume(video, playback);
   connectFullScreen(video);
+  connectShape(video);
+}
+
+export function connectShape(video: HTMLVideoElement): void {
   video.addEventListener("resize", () => {
     if (video.videoHeight > SLATE_HEIGHT) document.body.classList.toggle("portrait", video.videoHeight > video.videoWidth);
   });

@@ -1,18 +1,12 @@
 // The page at /watch/{channel}?show={id}. It plays a replay with the browser's controls, and lists the events up to the playhead.
-import { getElement, setText } from "./controls.js";
-import { createEventItem, formatTime, MAX_LISTED_EVENTS } from "./event-list.js";
+import { connectShape, getElement, setText } from "./controls.js";
+import { createEventItem, formatTime } from "./event-list.js";
+import { type EventFile, MAX_EVENT_DISTANCE, RELOAD_INTERVAL, type ReplayEvent, ReplayEvents } from "./replay-events.js";
 import { loadHls } from "./stock-engine.js";
 
 const UPDATE_INTERVAL = 200;
-const RELOAD_INTERVAL = 4000;
-/** No event is further from the time of its file, in ms. */
-const MAX_EVENT_DISTANCE = 15_000;
-
-interface EventFile {
-  name: string;
-  time: string;
-  count: number;
-}
+/** After this wait for the media at the playhead, in ms, the page says that the picture is an old one. */
+const STALL_NOTICE_DELAY = 1000;
 
 interface Description {
   start: string;
@@ -20,19 +14,10 @@ interface Description {
   event_files: EventFile[];
 }
 
-interface ReplayEvent {
-  id: string;
-  type: string;
-  time: string;
-  data?: unknown;
-}
-
 const video = getElement<HTMLVideoElement>("video");
 const parameters = new URLSearchParams(location.search);
 const [channel, token] = [decodeURIComponent(location.pathname.split("/").at(-1) ?? ""), parameters.get("token")];
 const baseUrl = `../replay/${encodeURIComponent(channel)}/${encodeURIComponent(parameters.get("show") ?? "")}/${token ? `token/${encodeURIComponent(token)}/` : ""}`;
-/** The files near the playhead, by their name and count. A file that is loading has no events. */
-let eventFiles = new Map<string, ReplayEvent[]>();
 
 function showState(state: string, badge: string, title = "", detail = ""): void {
   document.body.dataset.state = state;
@@ -47,27 +32,6 @@ async function fetchJson<Value>(name: string): Promise<Value> {
   const response = await fetch(baseUrl + name);
   if (!response.ok) throw new (response.status < 500 ? PermanentError : Error)(await response.text());
   return response.json();
-}
-
-/** Returns the last events up to programTime, oldest first, and requests the files that it lacks for that. */
-function listEvents(description: Description, programTime: number): ReplayEvent[] {
-  const needed = new Map<string, ReplayEvent[]>();
-  let pastCount = 0;
-  for (const { name, time, count } of description.event_files.toReversed()) {
-    const [distance, key] = [programTime - Date.parse(time), `${name} ${count}`];
-    if (distance < -MAX_EVENT_DISTANCE) continue;
-    if (pastCount >= MAX_LISTED_EVENTS) break;
-    if (distance > MAX_EVENT_DISTANCE) pastCount += count;
-    needed.set(key, eventFiles.get(key) ?? []);
-    if (eventFiles.has(key)) continue;
-    fetchJson<ReplayEvent[]>(name).then(
-      (events) => eventFiles.has(key) && eventFiles.set(key, events),
-      () => setTimeout(() => eventFiles.delete(key), RELOAD_INTERVAL),
-    );
-  }
-  eventFiles = needed;
-  const events = [...needed.values()].reverse().flat();
-  return events.filter(({ time }) => Date.parse(time) <= programTime).slice(-MAX_LISTED_EVENTS);
 }
 
 function showEvents(events: ReplayEvent[]): void {
@@ -123,12 +87,26 @@ async function loadDescription(): Promise<Description> {
 async function playReplay(): Promise<void> {
   let description = await loadDescription();
   const getProgramTime = await startPlayback(Date.parse(description.start));
+  const replayEvents = new ReplayEvents(fetchJson<ReplayEvent[]>);
+  let readyTime: number | undefined;
   const update = (): void => {
+    if (!video.seeking && video.readyState >= (video.paused ? video.HAVE_CURRENT_DATA : video.HAVE_FUTURE_DATA))
+      readyTime = performance.now();
+    if (readyTime !== undefined && document.body.dataset.state !== "failed") {
+      if (performance.now() - readyTime < STALL_NOTICE_DELAY) showState("paused", "Replay");
+      else showState("hold", "Waiting", "This part of the replay has not loaded", "Retrying automatically.");
+    }
     const programTime = getProgramTime();
     setText("rung", video.videoHeight ? `${video.videoHeight}p` : "–");
     setText("program-time", programTime ? formatTime(programTime) : "–");
+    if (!programTime) return;
     // An event can follow the last frame.
-    if (programTime) showEvents(listEvents(description, programTime + (video.ended ? MAX_EVENT_DISTANCE : 0)));
+    const { events, isComplete } = replayEvents.list(
+      description.event_files,
+      programTime + (video.ended ? MAX_EVENT_DISTANCE : 0),
+    );
+    showEvents(events);
+    getElement("events").classList.toggle("incomplete", !isComplete);
   };
   setInterval(update, UPDATE_INTERVAL);
   while (!description.ended) {
@@ -144,5 +122,6 @@ setText("channel-name", channel);
 setText("edge", location.host);
 showState("joining", "Replay", "Loading…");
 video.controls = video.autoplay = true;
+connectShape(video);
 video.addEventListener("loadeddata", () => showState("paused", "Replay"));
 playReplay().catch((error: Error) => showState("failed", "Error", "Cannot play this show", error.message));
