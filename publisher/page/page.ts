@@ -2,13 +2,18 @@
 import { Broadcast, checkSupport, type ShowEvent } from "../src/publisher";
 import { Devices, type Kind } from "./devices";
 import { StatusPoller } from "./status-poller";
+import { loadTabState, saveTabState } from "./tab-state";
 import {
+  CHANNEL_NOTICES,
+  type ChannelState,
   describeDeviceError,
   describeEventData,
   describeFailure,
+  describeOutcome,
   describeUplink,
   describeViewers,
   formatDuration,
+  getChannelState,
   isolateText,
   MISSING_KEY,
   type Notice,
@@ -16,6 +21,8 @@ import {
 
 const RENDER_INTERVAL = 100;
 const MAX_EVENT_COUNT = 100;
+/** Cancel replaces Go live, so it is disabled for this long, in ms, or a double tap would press both. */
+const CANCEL_DELAY = 1000;
 
 type Phase = "loading" | "preview" | "connecting" | "live" | "saving" | "ended";
 
@@ -60,7 +67,8 @@ class SellerPage {
   lastBroadcast: Broadcast | undefined;
   private broadcast: Broadcast | undefined;
   private phase: Phase = "loading";
-  private liveSince = 0;
+  private phaseStartTime = 0;
+  private readonly tabState = loadTabState();
   /** A cause that only another link or browser removes, the latest problem with a device, and how the last show ended. */
   private blocker: Notice | undefined;
   private deviceError: Notice | undefined;
@@ -83,6 +91,7 @@ class SellerPage {
     addEventListener("hashchange", () => location.reload());
     this.blocker = this.credentials.streamKey ? await checkSupport().then(() => undefined, describeFailure) : MISSING_KEY;
     if (!this.blocker) {
+      this.devices.setMuted(this.tabState.isMuted ?? false);
       this.addListeners();
       void this.poller.run(
         () => this.broadcast?.getStats().originUrl,
@@ -95,13 +104,17 @@ class SellerPage {
 
   private addListeners(): void {
     getElement("action").onclick = () => void this.runAction();
-    getElement("mute").onclick = () => this.devices.setMuted(!this.devices.isMuted);
+    getElement("mute").onclick = () => {
+      this.devices.setMuted(!this.devices.isMuted);
+      saveTabState(Object.assign(this.tabState, { isMuted: this.devices.isMuted }));
+    };
     for (const [kind, select] of Object.entries(this.selects)) {
       select.onchange = () => void this.changeDevices(this.devices.select(kind as Kind, select.value));
     }
     navigator.mediaDevices.ondevicechange = () => void this.listDevices();
     addEventListener("online", () => this.broadcast?.reconnect());
     addEventListener("beforeunload", (event) => this.broadcast && event.preventDefault());
+    addEventListener("pagehide", () => this.broadcast && this.recordDisconnect());
     document.addEventListener("visibilitychange", () => {
       if (document.hidden || !this.broadcast) return;
       // A phone takes the camera and the wake lock from a hidden page.
@@ -145,9 +158,16 @@ class SellerPage {
     this.wakeLock = await navigator.wakeLock?.request("screen").catch(() => undefined);
   }
 
-  /** Reports whether the channel has a host, which is another one while this page has no broadcast. */
-  private hasOtherHost(): boolean {
-    return !this.broadcast && this.phase !== "connecting" && ["live", "degraded"].includes(this.poller.status?.state ?? "");
+  private recordDisconnect(): void {
+    saveTabState(Object.assign(this.tabState, { disconnectTime: Date.now() }));
+  }
+
+  /** Returns undefined while this page broadcasts, or waits for a status. */
+  private findChannelState(): ChannelState | undefined {
+    const { status, isUnreachable } = this.poller;
+    if (this.broadcast || this.phase === "connecting") return undefined;
+    if (!status) return isUnreachable ? "unknown" : undefined;
+    return getChannelState(status.state, Date.now() - (this.tabState.disconnectTime ?? 0));
   }
 
   private async runAction(): Promise<void> {
@@ -163,7 +183,10 @@ class SellerPage {
       broadcast?.finish().catch(() => {}); // runBroadcast reports the outcome.
     } else if (!this.devices.isReady) {
       await this.changeDevices(this.devices.open());
-    } else if (!this.hasOtherHost() || (await confirmAction("This disconnects the device that is live now.", "Take over"))) {
+    } else if (
+      this.findChannelState() !== "other-host" ||
+      (await confirmAction("This disconnects the device that is live now.", "Take over"))
+    ) {
       await this.runBroadcast();
     }
   }
@@ -183,11 +206,9 @@ class SellerPage {
     } catch (cause) {
       error = cause;
     }
-    const [lostCount, wasConnecting] = [this.broadcast?.getStats().discardedFrames, this.phase === "connecting"];
-    if (!error)
-      this.outcome = ["The show has ended", lostCount ? `${lostCount} frames are not in the recording.` : "All of it is saved."];
-    else if ((error as { code?: string }).code !== "closed") this.outcome = describeFailure(error);
-    else if (!wasConnecting) this.outcome = ["The upload was stopped", "The rest of the show is not in the recording."];
+    const [stats, code] = [this.broadcast?.getStats(), (error as { code?: string } | undefined)?.code];
+    if (code !== "closed" || this.phase !== "connecting") this.outcome = describeOutcome(error, stats);
+    if ((code === "closed" || code === "encoder-failed") && stats?.savedFrames) this.recordDisconnect();
     this.broadcast = this.poller.status = undefined;
     void this.wakeLock?.release();
     getElement<HTMLDialogElement>("confirmation").close();
@@ -208,13 +229,15 @@ class SellerPage {
   }
 
   private setPhase(phase: Phase): void {
-    this.phase = phase;
+    [this.phase, this.phaseStartTime] = [phase, performance.now()];
     this.render();
   }
 
   private findNotice(): Notice | undefined {
     if (this.blocker) return this.blocker;
-    if (this.poller.refusal && !this.broadcast) return describeFailure(this.poller.refusal);
+    // An outcome with the same cause also has the number of lost frames.
+    const refusal = this.poller.refusal && !this.broadcast && describeFailure(this.poller.refusal);
+    if (refusal) return refusal[0] === this.outcome?.[0] ? this.outcome : refusal;
     if (this.deviceError) return this.deviceError;
     for (const [kind, name] of [
       ["video", "camera"],
@@ -226,23 +249,24 @@ class SellerPage {
     }
     const videoError = this.broadcast?.getStats().videoError;
     if (videoError) return ["Viewers get no picture from this camera", `Choose another one. Cause: ${videoError}`];
-    if (this.outcome) return this.outcome;
-    return this.hasOtherHost()
-      ? ["This channel is live from another device", "If you go live, you take over its show."]
-      : undefined;
+    const state = this.findChannelState();
+    if (!this.outcome) return state && CHANNEL_NOTICES[state];
+    const [title, detail] = this.outcome;
+    return [title, state === "interrupted" ? `Viewers are on hold. ${detail}` : detail];
   }
 
   private render(): void {
     const stats = this.broadcast?.getStats();
-    if (this.phase === "connecting" && stats?.savedFrames) [this.phase, this.liveSince] = ["live", performance.now()];
+    if (this.phase === "connecting" && stats?.savedFrames) [this.phase, this.phaseStartTime] = ["live", performance.now()];
     const { phase, devices } = this;
+    const phaseDuration = performance.now() - this.phaseStartTime;
     const uplink = stats && describeUplink(stats);
     const goLive = devices.isReady || this.blocker || phase === "loading" ? "Go live" : "Try again";
     const labels: Record<Phase, [badge: string, action: string]> = {
       loading: ["Loading", goLive],
       preview: ["Not live", goLive],
       connecting: ["Connecting", "Cancel"],
-      live: [stats?.originUrl ? `LIVE ${formatDuration(performance.now() - this.liveSince)}` : "Reconnecting", "End show"],
+      live: [stats?.originUrl ? `LIVE ${formatDuration(phaseDuration)}` : "Reconnecting", "End show"],
       saving: ["Saving", "Stop uploading"],
       ended: ["Ended", goLive],
     };
@@ -250,7 +274,8 @@ class SellerPage {
     setText("phase", labels[phase][0]);
     setText("action", labels[phase][1]);
     const isRefused = this.blocker !== undefined || (this.poller.refusal !== undefined && !this.broadcast);
-    getElement<HTMLButtonElement>("action").disabled = isRefused || phase === "loading" || (phase === "connecting" && !stats);
+    getElement<HTMLButtonElement>("action").disabled =
+      isRefused || phase === "loading" || (phase === "connecting" && (!stats || phaseDuration < CANCEL_DELAY));
 
     const notice = this.findNotice();
     getElement("notice").hidden = !notice;

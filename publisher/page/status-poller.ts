@@ -17,6 +17,7 @@ export class StatusPoller {
   /** The page's own node and the channel's replicas, the likeliest origin first. */
   socketUrls: string[];
   private afterSequence = 0;
+  private consecutiveFailureCount = 0;
   /** False until the origin reports the current broadcast's show. Until then, it has the events of the previous one. */
   private hasShowStarted = false;
   private failureCount = 0;
@@ -26,6 +27,11 @@ export class StatusPoller {
     private readonly credentials: { channel: string; streamKey: string },
   ) {
     this.socketUrls = [ownUrl];
+  }
+
+  /** True once every node has failed to answer. */
+  get isUnreachable(): boolean {
+    return this.consecutiveFailureCount >= this.socketUrls.length;
   }
 
   /** Calls onUpdate after each request, for as long as the page is open. */
@@ -50,7 +56,7 @@ export class StatusPoller {
         socketUrl,
         afterSequence: originUrl ? this.afterSequence : undefined,
       });
-      this.refusal = undefined;
+      [this.refusal, this.consecutiveFailureCount] = [undefined, 0];
       if (originUrl) this.afterSequence = this.status.events?.at(-1)?.sequence ?? this.afterSequence;
       this.hasShowStarted = originUrl !== undefined && (this.hasShowStarted || this.status.state !== "ended");
       if (!this.hasShowStarted) this.status.events = [];
@@ -60,6 +66,7 @@ export class StatusPoller {
       this.status = undefined;
       if (error instanceof PublishError) this.refusal = error;
       else this.failureCount++;
+      this.consecutiveFailureCount++;
     }
   }
 }

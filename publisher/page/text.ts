@@ -22,8 +22,46 @@ const FAILURES: Record<PublishErrorCode, Notice> = {
   closed: ["The show has stopped", "Go live again."],
 };
 
+/** The reason of a node's refusal after an operator's end, which has the same code as a wrong key. */
+const CHANNEL_ENDED_REASON = "the channel has ended";
+
+/** How long, in ms, a status can report a show as live after its host has left: 2 s of silence, and the poller's interval. */
+const STATE_DELAY = 5000;
+
+/** What the page knows about its channel while it does not broadcast. */
+export type ChannelState = "off-air" | "other-host" | "interrupted" | "unknown";
+
+export const CHANNEL_NOTICES: Record<ChannelState, Notice | undefined> = {
+  "off-air": undefined,
+  "other-host": ["This channel is live from another device", "If you go live, you take over its show."],
+  interrupted: ["The show is interrupted", "Viewers are on hold. Go live to continue it."],
+  unknown: ["No connection to the server", "It is unknown whether this channel is live."],
+};
+
+/** disconnectAge is the time, in ms, since this tab left its show without ending it. */
+export function getChannelState(showState: string, disconnectAge: number): ChannelState {
+  if (showState === "ended") return "off-air";
+  return showState === "reconnecting" || disconnectAge < STATE_DELAY ? "interrupted" : "other-host";
+}
+
+/** Describes how a broadcast has stopped. error is undefined after a complete end of the show. */
+export function describeOutcome(error: unknown, stats: BroadcastStats | undefined): Notice {
+  if (!error) {
+    const count = stats?.discardedFrames;
+    return ["The show has ended", count ? `${count} frames are not in the recording.` : "All of it is saved."];
+  }
+  // A frame whose acknowledgement was on its way is saved.
+  const count = stats ? stats.writtenFrames - stats.savedFrames : 0;
+  const loss = count > 0 ? `Up to ${count} frames from this device are not in the recording.` : "";
+  const [title, detail] =
+    (error as { code?: string }).code === "closed" ? ["The upload was stopped", ""] : describeFailure(error);
+  return [title, `${loss} ${detail}`.trim()];
+}
+
 export function describeFailure(error: unknown): Notice {
   const { code, message } = error as { code?: PublishErrorCode; message?: string };
+  if (code === "unauthorized" && message?.includes(CHANNEL_ENDED_REASON))
+    return ["An operator has ended the show", "This link lets you go live whenever the channel is open."];
   const [title, advice] = (code && FAILURES[code]) || FAILURES.closed;
   return [title, `${advice} Cause: ${message ?? String(error)}`];
 }

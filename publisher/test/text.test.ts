@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { describeEventData, describeUplink, describeViewers } from "../page/text";
-import type { BroadcastStats } from "../src/publisher";
+import { describeEventData, describeOutcome, describeUplink, describeViewers, getChannelState } from "../page/text";
+import { type BroadcastStats, PublishError } from "../src/publisher";
 
 const HEALTHY: BroadcastStats = {
   originUrl: "ws://a",
@@ -34,6 +34,27 @@ test("an unknown or partial viewer count is marked", () => {
   const status = { state: "live", viewer_count: 1200, has_all_viewers: true, socket_urls: [] };
   const statuses = [status, { ...status, has_all_viewers: false }, { ...status, viewer_count: null }, undefined];
   assert.deepEqual(statuses.map(describeViewers), ["1,200 viewers", "1,200+ viewers", "Viewers unknown", "Viewers unknown"]);
+});
+
+test("a broadcast that stops early names its cause and counts its unsaved frames", () => {
+  for (const [error, expectedTitle] of [
+    [new PublishError("replaced", "a newer publisher"), "Another device has taken over this show"],
+    [new PublishError("unauthorized", "the channel has ended"), "An operator has ended the show"],
+    [new PublishError("unauthorized", "the stream key is not accepted"), "This link does not let you go live"],
+    [new PublishError("closed", "the publisher is closed"), "The upload was stopped"],
+  ] as const) {
+    const [title, detail] = describeOutcome(error, HEALTHY);
+    assert.equal(title, expectedTitle);
+    assert.match(detail, /^Up to 10 frames/);
+    assert.doesNotMatch(describeOutcome(error, { ...HEALTHY, savedFrames: 100 })[1], /frames/);
+  }
+});
+
+test("the show that this tab has just left is interrupted, not live from another device", () => {
+  const states = ["live", "degraded", "reconnecting", "ended"];
+  const listStates = (disconnectAge: number) => states.map((state) => getChannelState(state, disconnectAge));
+  assert.deepEqual(listStates(1000), ["interrupted", "interrupted", "interrupted", "off-air"]);
+  assert.deepEqual(listStates(60_000), ["other-host", "other-host", "interrupted", "off-air"]);
 });
 
 test("any JSON is one line", () => {
