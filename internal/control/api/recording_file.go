@@ -75,7 +75,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		}
 	}
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
-	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export) error {
+	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export, _ *recording.RepeatableStore) error {
 		output := &spoolingWriter{startResponse: func() io.Writer {
 			setFields(isProvisional())
 			s.downloads.recordResponse(r, download{isFinal: isFinal && !isProvisional()})

@@ -21,8 +21,8 @@ const recordingWriteTimeout = time.Minute
 
 func readRecordingRange(r *http.Request, channel *cluster.Channel) (selection recording.Range, err error) {
 	for name := range r.URL.Query() {
-		if name != "from" && name != "to" && name != "rendition" {
-			return recording.Range{}, httpjson.Errorf(http.StatusBadRequest, "parameter %.80q must be from, to or rendition", name)
+		if name != "from" && name != "to" && name != "rendition" && name != "absent_parts" {
+			return recording.Range{}, httpjson.Errorf(http.StatusBadRequest, "parameter %.80q must be from, to, rendition or absent_parts", name)
 		}
 	}
 	selection = recording.Range{Channel: channel.ID, Rendition: media.TrackVideo0}
@@ -50,17 +50,22 @@ func (s *Server) openStore(channel *cluster.Channel) recording.Store {
 }
 
 // exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
-func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export) error) error {
+func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export, *recording.RepeatableStore) error) error {
 	selection, err := readRecordingRange(r, channel)
 	if err != nil {
 		return err
 	}
-	return s.runLimited(w, channel, func(store recording.Store) error {
+	excluded, err := recording.ParsePartSet(r.URL.Query().Get("absent_parts"))
+	if err != nil {
+		return httpjson.Errorf(http.StatusBadRequest, "absent_parts must be a value from recording.json: %v", err)
+	}
+	return s.runLimited(w, channel, func(saved recording.Store) error {
+		store := recording.NewRepeatableStore(saved, excluded)
 		export, err := recording.Plan(r.Context(), store, selection)
 		if err != nil {
 			return err
 		}
-		return write(export)
+		return write(export, store)
 	})
 }
 
@@ -107,8 +112,10 @@ func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) er
 	checksum := sha256.New()
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
 	r = r.WithContext(ctx)
-	err = s.exportRecording(w, r, channel, func(export *recording.Export) (err error) {
-		manifest, err = export.Write(r.Context(), checksum)
+	err = s.exportRecording(w, r, channel, func(export *recording.Export, store *recording.RepeatableStore) (err error) {
+		if manifest, err = export.Write(r.Context(), checksum); err == nil {
+			manifest.AbsentParts = store.ListAbsentParts().String()
+		}
 		return err
 	})
 	if err != nil {

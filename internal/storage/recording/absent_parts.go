@@ -1,0 +1,110 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+)
+
+// A saved entry can name a part that only its origin holds. If that node returns, at any later time, the part
+// becomes saved and the file changes. The parts that were absent in an export are enough to repeat it.
+
+// partSpan is the indexes of track from first to last, inclusive.
+type partSpan struct {
+	track       media.Track
+	first, last uint64
+}
+
+// compareKey returns 0 if s contains key.
+func (s partSpan) compareKey(key media.PartKey) int {
+	return cmp.Or(cmp.Compare(s.track, key.Track), cmp.Compare(min(max(key.Index, s.first), s.last), key.Index))
+}
+
+// PartSet is a set of one channel's parts, in ascending order. Its text is like "v0.17-19,v0.31-31".
+type PartSet []partSpan
+
+// ParsePartSet is the inverse of PartSet.String.
+func ParsePartSet(text string) (set PartSet, _ error) {
+	if text == "" {
+		return nil, nil
+	}
+	for item := range strings.SplitSeq(text, ",") {
+		trackName, indexes, _ := strings.Cut(item, ".")
+		firstText, lastText, _ := strings.Cut(indexes, "-")
+		track, trackErr := media.ParseTrack(trackName)
+		first, firstErr := strconv.ParseUint(firstText, 10, 64)
+		last, lastErr := strconv.ParseUint(lastText, 10, 64)
+		if cmp.Or(trackErr, firstErr, lastErr) != nil || first > last {
+			return nil, fmt.Errorf("item %.80q must be TRACK.FIRST-LAST", item)
+		}
+		if len(set) > 0 && set[len(set)-1].compareKey(media.PartKey{Track: track, Index: first}) >= 0 {
+			return nil, fmt.Errorf("item %.80q must name later parts than the item before it", item)
+		}
+		set = append(set, partSpan{track, first, last})
+	}
+	return set, nil
+}
+
+func (s PartSet) String() string {
+	items := make([]string, len(s))
+	for position, span := range s {
+		items[position] = fmt.Sprintf("%s.%d-%d", span.track, span.first, span.last)
+	}
+	return strings.Join(items, ",")
+}
+
+// RepeatableStore is the Store of one export. A part that it has once reported as absent stays so.
+type RepeatableStore struct {
+	Store
+	excluded PartSet
+	// mutex guards absentKeys.
+	mutex      sync.Mutex
+	absentKeys map[media.PartKey]bool
+}
+
+// NewRepeatableStore returns store without the parts in excluded.
+func NewRepeatableStore(store Store, excluded PartSet) *RepeatableStore {
+	return &RepeatableStore{Store: store, excluded: excluded, absentKeys: map[media.PartKey]bool{}}
+}
+
+// ReadPart implements Store.
+func (s *RepeatableStore) ReadPart(ctx context.Context, key media.PartKey) (payload []byte, err error) {
+	err = replica.ErrAbsent
+	if _, isExcluded := slices.BinarySearchFunc(s.excluded, key, partSpan.compareKey); !isExcluded {
+		payload, err = s.Store.ReadPart(ctx, key)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if errors.Is(err, replica.ErrRemoved) {
+		return payload, err
+	} else if s.absentKeys[key] || payload == nil && errors.Is(err, replica.ErrAbsent) {
+		s.absentKeys[key] = true
+		return nil, replica.ErrAbsent
+	}
+	return payload, err
+}
+
+// ListAbsentParts returns the parts that ReadPart has reported as absent.
+func (s *RepeatableStore) ListAbsentParts() (set PartSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range slices.SortedFunc(maps.Keys(s.absentKeys), func(a, b media.PartKey) int {
+		return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
+	}) {
+		if position := len(set) - 1; position >= 0 && set[position].track == key.Track && set[position].last+1 == key.Index {
+			set[position].last++
+		} else {
+			set = append(set, partSpan{key.Track, key.Index, key.Index})
+		}
+	}
+	return set
+}
