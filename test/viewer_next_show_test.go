@@ -39,8 +39,10 @@ func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne(t *testing.T) {
 			viewer, err := client.NewViewer(client.ViewerOptions{
 				EdgeURLs: []string{running.InSite("west-1")[0].HTTPURL}, Channel: "show", Protocol: protocol, Dial: dial,
 				Trace: client.ViewerTrace{
-					OnPlayed:     func(client.ViewerPlayed) { hasPlayed.Store(true) },
-					OnTimedEvent: func(event client.TimedEvent) { t.Errorf("protocol %d delivered event %q of the next show", protocol, event.ID) },
+					OnPlayed: func(client.ViewerPlayed) { hasPlayed.Store(true) },
+					OnTimedEvent: func(event client.TimedEvent) {
+						t.Errorf("protocol %d delivered event %q of the next show", protocol, event.ID)
+					},
 				},
 			})
 			require.NoError(t, err)
