@@ -106,7 +106,7 @@ func TestOpensDataOfEarlierReleases(t *testing.T) {
 					for index, event := range expected.Events {
 						require.Equal(t, event.Time, actual.Events[index].Time, name)
 					}
-					if actual.IsProvisional = false; checksFile {
+					if actual.IsProvisional, actual.AbsentParts = false, ""; checksFile {
 						require.Equal(t, expected, actual, name)
 					}
 				}
