@@ -1,4 +1,4 @@
-# The regional nodes need 120% of the CPU time that they get, and later 150%. Every channel keeps its audio.
+# The regional nodes need 120% of the CPU time that they get, and later 180%. Every channel keeps its audio.
 seed: 1
 duration: 90s
 read_back_share: 0.01
@@ -17,7 +17,7 @@ viewers:
   - {name: push, count: 100, ramp: 3s, popularity: {distribution: uniform}}
 faults:
   - {at: 10s, for: 25s, kind: cpu_limit, target: role/regional, cpu_share: 0.83}
-  - {at: 45s, for: 25s, kind: cpu_limit, target: role/regional, cpu_share: 0.65}
+  - {at: 45s, for: 25s, kind: cpu_limit, target: role/regional, cpu_share: 0.55}
 thresholds:
   - {figure: out_of_budget_share, max: 0.01, from: 80s, every_second: true}
   - {figure: audio_gap_ms.max, max: 1999}

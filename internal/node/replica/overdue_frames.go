@@ -66,10 +66,9 @@ func (s *Service) HasUnsettledChunks(channel string) bool {
 	return s.streaming.HasLoggedChunks(channel)
 }
 
-func (s *Service) listOverdueChunks(stream replication.StreamID) []*media.SourceChunk {
-	s.lock()
-	defer s.unlock()
-	return s.streaming.ListOverdueChunks(stream)
+func (s *Service) listOverdueChunks(stream replication.StreamID) (chunks []*media.SourceChunk) {
+	s.call(func() { chunks = s.streaming.ListOverdueChunks(stream) })
+	return chunks
 }
 
 // saveOverdueChunks returns the age of a chunk that it has offered to the origin, or 0.
@@ -92,11 +91,11 @@ func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.Stre
 }
 
 func (s *Service) settleChunks(stream replication.StreamID, chunks []*media.SourceChunk) {
-	s.lock()
-	defer s.unlock()
-	for _, chunk := range chunks {
-		s.streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
-	}
+	s.call(func() {
+		for _, chunk := range chunks {
+			s.streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
+		}
+	})
 }
 
 // settleFromLog drops those of chunks that this node's saved parts have. It has missed their notices, or has restarted since.
@@ -113,15 +112,15 @@ func (s *Service) settleFromLog(stream replication.StreamID, chunks []*media.Sou
 }
 
 func (s *Service) settleEntry(stream replication.StreamID, entry *media.IndexEntry) {
-	s.lock()
-	defer s.unlock()
-	for _, trackEntry := range entry.Tracks {
-		slot := replication.Slot{Index: entry.Index}
-		if trackEntry.Track.IsVideo() {
-			slot.Track = trackEntry.Track
+	s.call(func() {
+		for _, trackEntry := range entry.Tracks {
+			slot := replication.Slot{Index: entry.Index}
+			if trackEntry.Track.IsVideo() {
+				slot.Track = trackEntry.Track
+			}
+			if s.isConfirmed(stream, slot) {
+				s.streaming.Settle(stream, entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
+			}
 		}
-		if s.machine.GetSlotState(stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(stream, slot) {
-			s.streaming.Settle(stream, entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
-		}
-	}
+	})
 }
