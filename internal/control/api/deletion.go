@@ -18,6 +18,7 @@ const (
 )
 
 // saveFramesBeforeDeletion ends the channel called id if its archive would lack frames that viewers have got, and waits until those are saved.
+// Full disks can prevent that for long, so after lastFramesTimeout it withdraws the channel's replays from the public.
 func (s *Server) saveFramesBeforeDeletion(ctx context.Context, id string) error {
 	if !ingest.HasUnsavedFrames(ctx, s.env, id) {
 		return nil
@@ -29,8 +30,11 @@ func (s *Server) saveFramesBeforeDeletion(ctx context.Context, id string) error 
 	}
 	for deadline := time.Now().Add(lastFramesTimeout); ingest.HasUnsavedFrames(ctx, s.env, id); time.Sleep(lastFramesPollInterval) {
 		if time.Now().After(deadline) {
+			if _, err := s.commitChange(ctx, id, s.enforceForViewers, channelSettings{Private: new(true)}.applyTo); err != nil {
+				return err
+			}
 			return httpjson.Errorf(http.StatusServiceUnavailable,
-				"channel %s is ended but not deleted: frames that viewers got are not saved for the archive after %s, so repeat the request", id, lastFramesTimeout)
+				"channel %s is ended and private, but not deleted: frames that viewers got are not saved for the archive after %s, so repeat the request", id, lastFramesTimeout)
 		}
 	}
 	return ctx.Err()

@@ -12,7 +12,7 @@ import (
 
 // The replicas keep their disks through a restore, and the stopped node has never held the channel.
 func TestRestoreOnIntactDisksNeedsNoUnrelatedNode(t *testing.T) {
-	knownbug.ExpectFailure(t, "restore-without-spare-refuses-bids", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-28", func(t *testing.T) {
 		names := []string{"a", "b", "c", "unrelated"}
 		f := newFixture(t, nil, names...)
 		f.publish(f.acquire("a"), 20)

@@ -1,4 +1,4 @@
-# Open: after a restore, one stopped regional node refuses bids with an `id`
+# LIVE-28: after a restore, one stopped regional node refuses bids with an `id`
 
 **Found by** the operator tester, a model. The node had never held the channel, and bids got 503 for five minutes.
 
