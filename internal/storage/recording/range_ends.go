@@ -71,6 +71,15 @@ func (t *trackSummary) precedesLoss() bool {
 	}
 }
 
+// measurePause returns the time between the track's frames on both sides of the range's end, or 0 unless one session has them.
+// The index does not name the late frames of an earlier release.
+func (t *trackSummary) measurePause() time.Duration {
+	if t.lastRun == nil || t.followingRun == nil || t.lastRun.Session != t.followingRun.Session || t.index.formats.HasLegacy {
+		return 0
+	}
+	return t.findResumeTime().Sub(t.lastRun.getCaptureTime(t.lastRun.LastDecodeTime))
+}
+
 // findResumeTime returns the capture time of the track's first frame after the range, or maxTime.
 func (t *trackSummary) findResumeTime() time.Time {
 	switch {

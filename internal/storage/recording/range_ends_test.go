@@ -36,7 +36,7 @@ func listGapTracks(manifest *Manifest, captureTime time.Time) (tracks []string) 
 }
 
 func TestRangeListsTheGapsOfTheWholeRecording(t *testing.T) {
-	const length, tolerance = 3 * time.Second, 300 * time.Millisecond
+	const length = 3 * time.Second
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		pickDuration := newDurationPicker(random)
@@ -72,11 +72,40 @@ func TestRangeListsTheGapsOfTheWholeRecording(t *testing.T) {
 			}
 			description := fmt.Sprintf("seed %d, outage %s, range %s to %s", seed, outage, from.Sub(showStart), to.Sub(showStart))
 			require.NoError(t, err, description)
-			for at := from.Add(tolerance); at.Before(to.Add(-tolerance)); at = at.Add(100 * time.Millisecond) {
-				if expected := listGapTracks(whole, at); slices.Equal(expected, listGapTracks(whole, at.Add(-tolerance))) && slices.Equal(expected, listGapTracks(whole, at.Add(tolerance))) {
-					require.Equal(t, expected, listGapTracks(manifest, at), "%s, at %s", description, at.Sub(showStart))
-				}
-			}
+			requireSameGaps(t, whole, manifest, from, to, description)
+		}
+	}
+}
+
+func requireSameGaps(t *testing.T, whole, manifest *Manifest, from, to time.Time, description string) {
+	const tolerance = 300 * time.Millisecond
+	for at := from.Add(tolerance); at.Before(to.Add(-tolerance)); at = at.Add(100 * time.Millisecond) {
+		if expected := listGapTracks(whole, at); slices.Equal(expected, listGapTracks(whole, at.Add(-tolerance))) && slices.Equal(expected, listGapTracks(whole, at.Add(tolerance))) {
+			require.Equal(t, expected, listGapTracks(manifest, at), "%s, at %s", description, at.Sub(showStart))
+		}
+	}
+}
+
+func TestRangeListsTheGapOfOneTrack(t *testing.T) {
+	const gapStart, gapEnd = 4 * time.Second, 10 * time.Second
+	for seed := range uint64(4) {
+		track, pickDuration := []media.Track{media.TrackAudio, media.TrackVideo0}[seed%2], newDurationPicker(rand.New(rand.NewPCG(seed, 4)))
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
+		require.NoError(t, err)
+		publishBacklog(t, cutter, showStart, 13*time.Second, 0, func(frame publish.Frame) bool {
+			return frame.Track != track || frame.DecodeTime < gapStart || frame.DecodeTime >= gapEnd
+		})
+		whole, err := store.exportManifest(time.Time{}, time.Time{})
+		require.NoError(t, err)
+		require.NotEmpty(t, whole.Gaps)
+		for range 60 {
+			from := showStart.Add(gapStart - time.Second + pickDuration(gapEnd-gapStart+time.Second))
+			to := from.Add(700*time.Millisecond + pickDuration(time.Second))
+			manifest, err := store.exportManifest(from, to)
+			description := fmt.Sprintf("track %s, range %s to %s", track, from.Sub(showStart), to.Sub(showStart))
+			require.NoError(t, err, description)
+			requireSameGaps(t, whole, manifest, from, to, description)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary
 	var startTimes []time.Time
 	for _, track := range w.tracks {
 		planned := summary.findTrack(track.Config.Track)
-		track.precedesLoss = planned.precedesLoss()
+		track.precedesLoss, track.finalPause = planned.precedesLoss(), planned.measurePause()
 		stop, err := track.frames.open(planned.mergeFrames(ctx))
 		defer stop()
 		w.keepError(err)

@@ -40,6 +40,8 @@ type trackWriter struct {
 	slateCount uint64
 	// precedesLoss is true if frames are lost between the track's last one in the range and its next one.
 	precedesLoss bool
+	// finalPause is the time between those two frames.
+	finalPause time.Duration
 	// isComplete is true once the track needs no more filler.
 	isComplete bool
 }
@@ -184,8 +186,13 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 		} else if t.Audio != nil {
 			minDuration = minOutage
 		}
-	} else if next == nil && t.precedesLoss {
-		cause = CauseNotSaved
+	} else if next == nil {
+		if t.precedesLoss {
+			cause = CauseNotSaved
+		}
+		if t.finalPause >= minStillDuration && (t.Audio != nil || t.last == nil || t.finalPause >= getStillLimit(t.last)) {
+			minDuration = minOutage
+		}
 	}
 	if t.isComplete || !isOutage && !t.isInGap && end-t.getEnd() < minDuration || t.toTicks(limit) <= t.endTicks {
 		return
