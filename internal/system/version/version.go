@@ -8,7 +8,7 @@ import (
 )
 
 // Release is the version of the first section of CHANGELOG.md.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 const commitLength = 12
 
