@@ -28,7 +28,7 @@ Only the last was built. The others failed on paper.
 - The source files have every entry, so they are a second copy of the log. A catalog takes from them what its log lacks. The same step restores a running show and repairs a truncated one.
 - If neither side is a superset, the writer splits its show there and continues under a new ID. That ends every conflict without a loss, at the price of a second show.
 - Since any writer is safe, any replica may upload. Standbys ask the cataloger for progress every 10 s. Inferring it from checkpoints was rejected: a stalled cataloger adopts its helper's catalog, and then looks healthy.
-- The marker of a mounted directory is `.staging/`, which every release has left there, so no archive needs a migration.
+- The marker of a mounted directory is `.staging/`, which every release has left there, so no archive needs a migration. A cleanup can remove it while it is empty, so it now has a file, and any show counts too ([the regression](bugs/loss-32-cleanup-removes-staging.md)).
 
 ## Wrong guesses
 

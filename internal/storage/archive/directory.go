@@ -9,14 +9,22 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// stagingDirectoryName has the files that are being written.
-const stagingDirectoryName = ".staging"
+const (
+	// stagingDirectoryName has the files that are being written.
+	stagingDirectoryName = ".staging"
+	// markerName is a file in the staging directory. With markerContent, it survives a cleanup of empty files and directories.
+	markerName    = "keep"
+	markerContent = "livedge takes this directory as a sign that the archive's volume is mounted.\n"
+	// showPattern matches a directory of each show of a channel.
+	showPattern = "*/source"
+)
 
 // directory is a Store in a file system. It takes no lock, which a paused process would keep. A writer
 // stages its file, removes the other staged files of that name, checks the version and renames its file.
@@ -28,8 +36,8 @@ type directory struct {
 
 func (d *directory) RequireExisting() { d.mustExist.Store(true) }
 
-// checkMounted returns an error, which is not fs.ErrNotExist, if the archive must exist and has neither
-// the staging directory, which every writer leaves, nor the top directory of name.
+// checkMounted returns an error, which is not fs.ErrNotExist, if the archive must exist and has none of
+// the staging directory, which every writer leaves, the top directory of name and a show of another channel.
 func (d *directory) checkMounted(name string) error {
 	if !d.mustExist.Load() {
 		return nil
@@ -40,7 +48,31 @@ func (d *directory) checkMounted(name string) error {
 			return err
 		}
 	}
+	if d.hasShow() {
+		return nil
+	}
 	return fmt.Errorf("archive directory %s lacks the files that the cluster has written: mount its volume, or create the directory %s in it if it is meant to be empty", d.path, stagingDirectoryName)
+}
+
+// hasShow reports whether a channel's directory has a show. A directory that cannot be read has none.
+func (d *directory) hasShow() bool {
+	channels, _ := os.ReadDir(d.path)
+	return slices.ContainsFunc(channels, func(channel fs.DirEntry) bool {
+		matches, _ := fs.Glob(os.DirFS(filepath.Join(d.path, channel.Name())), showPattern)
+		return len(matches) > 0
+	})
+}
+
+// requireStaging creates the staging directory and its marker file if that is missing or empty, and returns the directory's path.
+func (d *directory) requireStaging() (string, error) {
+	staging := filepath.Join(d.path, stagingDirectoryName)
+	markerPath := filepath.Join(staging, markerName)
+	if info, err := os.Stat(markerPath); err == nil && info.Size() > 0 {
+		return staging, nil
+	} else if err := os.MkdirAll(staging, 0o755); err != nil {
+		return "", err
+	}
+	return staging, os.WriteFile(markerPath, []byte(markerContent), 0o644)
 }
 
 func formatHash(content []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(content)) }
@@ -65,8 +97,8 @@ func (d *directory) stageFile(name string, content []byte) (string, error) {
 	if err := d.checkMounted(name); err != nil {
 		return "", err
 	}
-	staging := filepath.Join(d.path, stagingDirectoryName)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(d.path, name)), 0o755), os.MkdirAll(staging, 0o755)); err != nil {
+	staging, err := d.requireStaging()
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(filepath.Join(d.path, name)), 0o755)); err != nil {
 		return "", err
 	}
 	file, err := os.CreateTemp(staging, formatHash([]byte(name))+".*")
