@@ -13,4 +13,6 @@ type RestoreRecord struct {
 	BackupSHA256 string `json:"backup_sha256"`
 	// GenerationFloor is the least generation that a channel could start after the restore.
 	GenerationFloor uint32 `json:"generation_floor"`
+	// Lineage is that of the restored cluster. Release 5237dcef wrote none.
+	Lineage Lineage `json:"lineage,omitzero"`
 }

@@ -38,6 +38,7 @@ type inputs struct {
 type Result struct {
 	ClusterID       uint64
 	GenerationFloor uint32
+	Lineage         cluster.Lineage
 	// LastChannelChange is the latest cluster time in the backup, or zero. The backup was taken after it.
 	LastChannelChange time.Time
 	// Channels has the IDs of all restored channels, and SuspendedChannels those whose stream key is suspended.
@@ -86,6 +87,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	if result.GenerationFloor, err = selectGenerationFloor(in); err != nil {
 		return cluster.Update{}, nil, err
 	}
+	result.Lineage = buildLineage(in)
 
 	// Revision 1 is a members file. A record can be ahead of its directory's revision.
 	revision := max(in.backup.Revision, in.backup.MembershipRevision, 1) + 1
@@ -114,7 +116,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	}
 	state.Apply(cluster.Update{
 		Revision: revision, Membership: &membership, MembershipRevision: revision, Channels: channels,
-		Settings: []cluster.Setting{registry.NewGenerationFloor(result.GenerationFloor, revision)},
+		Settings: []cluster.Setting{registry.NewGenerationFloor(result.GenerationFloor, revision), cluster.NewLineageSetting(result.Lineage, revision)},
 	})
 	if revoked := newDirectory(cluster.Update{Settings: newest.Settings}).FindSetting(cluster.RevokedSecretsSettingKey); revoked.Value != nil {
 		revoked.Revision = revision
@@ -129,6 +131,11 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		slices.Sort(ids)
 	}
 	return state.ChangesSince(0), result, nil
+}
+
+// buildRecord returns the members file's record of r, a restore of the backup whose SHA-256 is digest.
+func (r *Result) buildRecord(digest string) cluster.RestoreRecord {
+	return cluster.RestoreRecord{BackupSHA256: digest, GenerationFloor: r.GenerationFloor, Lineage: r.Lineage}
 }
 
 func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) {
@@ -223,12 +230,8 @@ func selectGenerationFloor(in inputs) (uint32, error) {
 		floor = skipGenerations(in.members.LastRestore.GenerationFloor, in.now.Sub(time.UnixMicro(int64(in.members.ClusterID))))
 	}
 	for _, state := range append([]cluster.Update{in.backup}, in.survivors...) {
-		highest := registry.GetGenerationFloor(newDirectory(state))
-		for _, channel := range state.Channels {
-			highest = max(highest, channel.Generation)
-		}
 		changedAt := slices.MaxFunc([]time.Time{findLastChange(state), time.UnixMicro(int64(state.GetClusterID())), earliestBackupTime}, time.Time.Compare)
-		floor = max(floor, skipGenerations(highest, in.now.Sub(changedAt)))
+		floor = max(floor, skipGenerations(findHighestGeneration(state), in.now.Sub(changedAt)))
 	}
 	if floor > maxGenerationFloor {
 		return 0, fmt.Errorf("the generation floor %d would exceed %d, the limit for the part indexes of players: create a new cluster", floor, maxGenerationFloor)

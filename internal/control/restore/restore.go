@@ -71,7 +71,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	if result.RestoredLogs, err = writeRestoredLogs(options.StateDirectory, state); err == nil {
-		in.members.ClusterID, in.members.LastRestore = result.ClusterID, cluster.RestoreRecord{BackupSHA256: digest, GenerationFloor: result.GenerationFloor}
+		in.members.ClusterID, in.members.LastRestore = result.ClusterID, result.buildRecord(digest)
 		err = provision.ReplaceMembersFile(options.StateDirectory, in.members)
 	}
 	if err != nil {

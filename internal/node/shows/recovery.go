@@ -22,9 +22,13 @@ const (
 )
 
 // isOwnGeneration reports whether this cluster, or one that it was restored from, can have written generation of record.
-// A later one is that of a cluster that was restored from this one, and a catalog that took its entries would skip its own log.
+// Any other is that of another restore, such as a test of a backup. A catalog that took its entries would serve them, or skip its own log.
 func (c *channel) isOwnGeneration(record *cluster.Channel, generation uint32) bool {
-	return generation <= record.Generation || generation < registry.GetGenerationFloor(c.service.env.Directory)
+	directory := c.service.env.Directory
+	if floor := registry.GetGenerationFloor(directory); generation < floor {
+		return directory.GetLineage(floor).HasGeneration(generation)
+	}
+	return generation <= record.Generation
 }
 
 // isOwnShow reports whether the archived show is of record's log, and not of another cluster with the same archive and channel ID.

@@ -137,9 +137,15 @@ func (c *simulatedCluster) backUpCatalogs(backup *simulatedBackup) {
 
 // restoreBackup returns a running cluster on new hosts with the same archive.
 func (c *simulatedCluster) restoreBackup(backup *simulatedBackup) *simulatedCluster {
+	return c.restoreBackupWithFloor(backup, 20_000)
+}
+
+func (c *simulatedCluster) restoreBackupWithFloor(backup *simulatedBackup, floor uint32) *simulatedCluster {
 	restored := newSimulatedCluster(c.t, "restored", c.store, uint64(time.Now().UnixMicro()))
 	revision := restored.directory.Revision() + 1
-	restored.directory.Apply(cluster.Update{Revision: revision, Settings: []cluster.Setting{registry.NewGenerationFloor(20_000, revision)}})
+	restored.directory.Apply(cluster.Update{Revision: revision, Settings: []cluster.Setting{
+		registry.NewGenerationFloor(floor, revision), cluster.NewLineageSetting(cluster.Lineage{{End: 18_432}}, revision),
+	}})
 	restored.putRecord(backup.record)
 	restored.entries = slices.Clone(backup.entries)
 	for index, node := range restored.nodes {

@@ -1,0 +1,26 @@
+# WRONG-41: a restore adopted the show of an earlier test of a backup
+
+**Found by** the archive tester, a model. A test of a backup shared production's archive and ran a show. After production's own restore, `/shows` listed that show as the newest, and `recording.json` had its bids and media.
+
+**Cause.** `isOwnGeneration` accepted every generation below the restore's floor. The test's floor is below that of a later restore.
+
+**Fix.** `livedge restore` computes a lineage: one range of generations for each cluster that the backup, a regional directory or `members.json` describes, plus their own lineages. It is in the registry setting `lineage`, and in `last_restore` of `members.json`. Below the floor, a catalog takes only those generations.
+
+A cluster's range starts at its floor. Every restore of that cluster has a floor at least 18,432 higher, so the range ends there, or 9,216 after the highest known generation if that is later. A cluster that 5237dcef restored has no lineage, and keeps all generations below its floor.
+
+| Option | Result |
+|---|---|
+| Only the generations that the record names | Rejected on paper: omits the archived shows of generations after the backup, which is WRONG-26 |
+| Compare the show's time with the backup's | Rejected on paper: a test and production both run after the backup |
+| Write the cluster ID into the list of shows and each source file, and keep the ancestors' IDs | Not built. It is exact, and would close the first two cases below. It changes the source format, and files of 5237dcef would still need the ranges |
+| **Ranges of generations** | Chosen. It changes no file of the archive, and also covers tests that 5237dcef ran |
+
+**Cost.** One optional setting and one optional field. The shows of an earlier real restore are no longer listed if the backup, the regional directories and `members.json` are all from before it: the command then has the same inputs as after a test. Nor are shows more than 9,216 generations after the highest known one, once that is also 18,432 above the floor. Their files stay.
+
+**Still open.**
+
+- Production was restored, and a test of a backup from before that restore has a floor less than 18,432 above production's. Production's next restore takes the test's generations for its own. The show is still refused if the restored record has a replica set of the same or a lower generation that was created after the show. Expected failure: `TestLineageOmitsATestWhoseFloorIsNearThatOfAnEarlierRestore`.
+- The same holds if production's highest generation rises by over 9,216 between the tested and the restored backup.
+- A catalog that has already adopted a show keeps it.
+
+**Tests.** `TestRestoreTakesNothingOfAnEarlierTestOfABackup` fails without the fix, with a backup between shows and in a show. `TestLineageHasEachOwnGenerationAndNoneOfATestOfABackup` draws sequences of backups, tests and restores. Two more tests in that file cover repeated restores of one backup and the restores of earlier releases.
