@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -38,6 +39,9 @@ const (
 	maxOverlapCount = 8
 	// flushSamples of silence make ffmpeg output the frames of all earlier input.
 	flushSamples = SampleRate * 160 / 1000
+	// The decoder predicts each packet's level from the previous one, so after silence it would mute about 50 ms.
+	// It first gets the latest preRollCount packets again, whose output is discarded.
+	preRollCount = 8
 	// ffmpeg has stalled if it accepts no input for stallTimeout, or outputs nothing for that long while it has over maxPendingSamples.
 	stallTimeout      = 5 * time.Second
 	maxPendingSamples = SampleRate
@@ -70,6 +74,8 @@ type Converter struct {
 	writtenSamples int64
 	// overlapCount is the number of consecutive packets whose whole time the earlier input had covered.
 	overlapCount int
+	// preRoll has the latest preRollCount packets, the oldest first.
+	preRoll [][]byte
 
 	mutex sync.Mutex // guards the fields below
 	// readSamples counts the output. pendingSince is when it fell maxPendingSamples behind, or zero after each output.
@@ -125,12 +131,10 @@ func (c *Converter) WritePacket(ticks int64, packet []byte) error {
 	}
 	gap, isOpen := c.measureGap(ticks)
 	if !isOpen || gap < -maxPacketSamples || gap > maxFilledGap {
-		if err := c.Flush(); err != nil {
+		if err := c.startSegment(ticks); err != nil {
 			return err
 		}
-		c.mutex.Lock()
-		c.segments, gap = append(c.segments, segment{c.writtenSamples, openEnd, ticks}), 0
-		c.mutex.Unlock()
+		gap = 0
 	}
 	if c.overlapCount++; gap+duration > 0 {
 		c.overlapCount = 0
@@ -140,7 +144,24 @@ func (c *Converter) WritePacket(ticks int64, packet []byte) error {
 	if err := c.writeSilence(gap); err != nil {
 		return err
 	}
+	c.preRoll = append(c.preRoll[max(len(c.preRoll)+1-preRollCount, 0):], slices.Clone(packet))
 	return c.writePage(packet)
+}
+
+// startSegment ends the open segment, if there is one, and gives the next input the timestamps from ticks on.
+func (c *Converter) startSegment(ticks int64) error {
+	if err := c.Flush(); err != nil {
+		return err
+	}
+	for _, packet := range c.preRoll {
+		if err := c.writePage(packet); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.segments = append(c.segments, segment{c.writtenSamples, openEnd, ticks})
+	return nil
 }
 
 // measureGap returns the samples that the open segment lacks before ticks, if there is one.

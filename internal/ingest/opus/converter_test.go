@@ -33,8 +33,13 @@ func runFFmpeg(t *testing.T, input []byte, arguments string) []byte {
 }
 
 // encodeBeeps returns 6 s of 20 ms Opus packets, with a beep at 0.5 s after each second.
-func encodeBeeps(t *testing.T) (packets [][]byte) {
-	ogg := runFFmpeg(t, nil, `-f lavfi -i aevalsrc=between(mod(t\,1)\,0.5\,0.6)*0.8*sin(6283*t):s=48000:d=6 -c:a libopus -page_duration 20000 -f ogg -`)
+func encodeBeeps(t *testing.T) [][]byte {
+	return encodeOpus(t, `between(mod(t\,1)\,0.5\,0.6)*0.8*sin(6283*t):s=48000:d=6`)
+}
+
+// encodeOpus returns the 20 ms packets of ffmpeg's aevalsrc with options.
+func encodeOpus(t *testing.T, options string) (packets [][]byte) {
+	ogg := runFFmpeg(t, nil, "-f lavfi -i aevalsrc="+options+" -c:a libopus -page_duration 20000 -f ogg -")
 	reader, _, err := oggreader.NewWith(bytes.NewReader(ogg))
 	require.NoError(t, err)
 	for {
@@ -47,6 +52,20 @@ func encodeBeeps(t *testing.T) (packets [][]byte) {
 }
 
 const firstTicks, packetSamples = 60 * SampleRate, SampleRate / 50
+
+// decodeFrames reads queue to its end, and returns mono 16-bit samples and each frame's time after firstTicks.
+func decodeFrames(t *testing.T, queue *source.Queue) (pcm []byte, frameTimes []time.Duration) {
+	var adts []byte
+	for {
+		packet, err := queue.ReadPacket()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		adts, frameTimes = append(adts, packet.Data...), append(frameTimes, packet.DecodeTime-time.Minute)
+	}
+	return runFFmpeg(t, adts, "-f aac -i - -ac 1 -f s16le -"), frameTimes
+}
 
 // findBeepTimes converts packets, of which the nil ones are omitted. The converter is flushed before flushIndex.
 func findBeepTimes(t *testing.T, packets [][]byte, flushIndex int) []time.Duration {
@@ -65,18 +84,7 @@ func findBeepTimes(t *testing.T, packets [][]byte, flushIndex int) []time.Durati
 			}
 		}
 	}()
-	var adts []byte
-	var frameTimes []time.Duration
-	for {
-		packet, err := queue.ReadPacket()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
-		adts, frameTimes = append(adts, packet.Data...), append(frameTimes, packet.DecodeTime-time.Minute)
-	}
-
-	pcm := runFFmpeg(t, adts, "-f aac -i - -ac 1 -f s16le -")
+	pcm, frameTimes := decodeFrames(t, queue)
 	var beepTimes []time.Duration
 	for sample, loudSample := 0, -SampleRate; sample < len(pcm)/2; sample++ {
 		if int16(binary.LittleEndian.Uint16(pcm[2*sample:])) > 8000 {
@@ -173,4 +181,33 @@ func TestConversionEndsWhenFFmpegExceedsItsMemory(t *testing.T) {
 	defer converter.Close()
 	_, err = queue.ReadPacket()
 	require.ErrorContains(t, err, "above its limit of 1 MiB")
+}
+
+func TestAudioAfterAPauseStartsAtItsFullLevel(t *testing.T) {
+	packets := encodeOpus(t, `0.5*sin(6283*t):s=48000:d=2`)
+	for _, isFlushed := range []bool{false, true} {
+		queue := source.NewQueue()
+		converter, err := Start(queue)
+		require.NoError(t, err)
+		for index, packet := range packets[:50] {
+			if index == 25 && isFlushed {
+				require.NoError(t, converter.Flush())
+			}
+			require.NoError(t, converter.WritePacket(int64(firstTicks+index*packetSamples+index/25*2*SampleRate), packet))
+		}
+		converter.Close()
+		queue.Finish(io.EOF)
+		pcm, frameTimes := decodeFrames(t, queue)
+		// The frame that contains the start overlaps one that was not output, so the check begins with the next.
+		first := slices.IndexFunc(frameTimes, func(frameTime time.Duration) bool { return frameTime >= 2500*time.Millisecond })
+		require.Positive(t, first)
+		const periodSize = 2 * SampleRate / 1000
+		for millisecond := range 200 {
+			var peak int16
+			for sample := range slices.Chunk(pcm[2*first*media.AudioFrameSamples+millisecond*periodSize:][:periodSize], 2) {
+				peak = max(peak, int16(binary.LittleEndian.Uint16(sample)))
+			}
+			require.Greater(t, peak, int16(8000), "peak of millisecond %d, with isFlushed %t", millisecond, isFlushed)
+		}
+	}
 }

@@ -91,3 +91,30 @@ func (c *trackClock) measureSharedDelay(since time.Duration) (shared time.Durati
 	}
 	return shared, isMeasured
 }
+
+// audioPauseDetector decides when the converter is flushed: once another track has continued without the audio. A flush
+// encodes silence, so it would damage audio that a stall of the path has only delayed. Such a stall stops every track.
+type audioPauseDetector struct {
+	clock *trackClock
+	// tickCount counts the ticks at which another track was ahead. The caller resets it at each audio packet.
+	tickCount int
+}
+
+// addTick returns true once in each pause. With steady video, that is after audioIdleTickCount ticks.
+// The ticks after minAudioPause also cover a stall whose video backlog is read first.
+func (d *audioPauseDetector) addTick() bool {
+	if !d.clock.hasNewerPeerFrame(minAudioPause) {
+		return false
+	}
+	d.tickCount++
+	return d.tickCount == audioIdleTickCount-int(minAudioPause/tickInterval)
+}
+
+// hasNewerPeerFrame reports whether another track has a frame that arrived over margin after this one's latest.
+func (c *trackClock) hasNewerPeerFrame(margin time.Duration) bool {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	return len(c.frames) > 0 && slices.ContainsFunc(c.session.tracks, func(peer *trackClock) bool {
+		return len(peer.frames) > 0 && peer.getLatestFrame().arrivedAt > c.getLatestFrame().arrivedAt+margin
+	})
+}

@@ -60,14 +60,18 @@ func (s *session) receiveAudio(track *webrtc.TrackRemote, clock *trackClock) {
 	}}
 	defer timed.flush()
 	var idleCount int
+	pause := audioPauseDetector{clock: clock}
 	readOrderedPackets(s.streams.openTrack(track), &reorderBuffer{timeout: audioReorderTimeout}, func(packet arrival) {
 		// A packet without a payload is padding.
 		if len(packet.Payload) > 0 {
-			idleCount = 0
+			idleCount, pause.tickCount = 0, 0
 			timed.addFrame(packet.Timestamp, packet.arrivedAt, packet.Payload)
 		}
 	}, func(time.Time) {
 		if idleCount++; idleCount == audioIdleTickCount {
+			timed.flush()
+		}
+		if pause.addTick() {
 			timed.flush()
 			_ = converter.Flush()
 		}

@@ -240,3 +240,34 @@ func TestVideoThatStartsLateIsAlignedSoonAfterItsFirstReport(t *testing.T) {
 		}
 	}
 }
+
+func TestConverterIsFlushedOnlyWhenVideoContinuesWithoutAudio(t *testing.T) {
+	const pauseStart, pauseEnd = 50, 150
+	for name, test := range map[string]struct {
+		videoResumeTick int
+		expectedTicks   []int
+	}{
+		"only the audio pauses":             {pauseStart, []int{pauseStart + audioIdleTickCount - 1}},
+		"the path stalls":                   {pauseEnd, nil},
+		"the video's backlog is read first": {pauseEnd - 5, nil},
+	} {
+		var clock sessionClock
+		audio, video := clock.addTrack(48000, true), clock.addTrack(90000, false)
+		detector := audioPauseDetector{clock: audio}
+		var flushTicks []int
+		for tick := range pauseEnd + 50 {
+			now := testStart.Add(time.Duration(tick) * tickInterval)
+			if tick < pauseStart || tick >= test.videoResumeTick {
+				video.addFrame(uint32(tick*1800), now)
+			}
+			if tick < pauseStart || tick >= pauseEnd {
+				audio.addFrame(uint32(tick*960), now)
+				detector.tickCount = 0
+			}
+			if detector.addTick() {
+				flushTicks = append(flushTicks, tick)
+			}
+		}
+		require.Equal(t, test.expectedTicks, flushTicks, name)
+	}
+}
