@@ -66,6 +66,10 @@ func (v *Viewer) observeAudio(now time.Duration, stream *viewerStream, isFirstCo
 		if v.route.failureCount = 0; !isLate {
 			v.streams.close(isHedge)
 		}
+		// The serving edge has caught up, so no hedge is ahead any more.
+		for _, other := range v.streams {
+			other.leadTime = 0
+		}
 	}
 	if !isHedge(stream) || !isFirstCopy {
 		return

@@ -81,3 +81,39 @@ func TestViewerLeavesAnEdgeThatLacksOnlyItsChannel(t *testing.T) {
 		assertGapAtMost(t, 1700*time.Millisecond, v.audio)
 	})
 }
+
+// leavesLateEdge plays a show that reaches every edge 2.5 s late. It reports whether the viewer
+// leaves its edge once the others get the show sooner by lead. The mock delays only chunks, so the
+// tests omit ProtocolPush, whose viewer falls back to whole parts here.
+func (v *viewing) leavesLateEdge(lead time.Duration) bool {
+	v.show.isStreamed = true
+	for _, edge := range v.show.edges {
+		edge.partDelay.Store(1) // With chunks, this only makes the edge degraded.
+		edge.chunkDelay.Store(int64(2500 * time.Millisecond))
+	}
+	v.play(10 * time.Second)
+	edgeURL := v.viewer.Status().EdgeURL
+	for name, edge := range v.show.edges {
+		if "http://"+name != edgeURL {
+			edge.chunkDelay.Add(-int64(lead))
+		}
+	}
+	time.Sleep(30 * time.Second)
+	hasLeft := v.viewer.Status().EdgeURL != edgeURL
+	v.stop() // finish requires audio under 2 s old.
+	assert.NoError(v.t, <-v.result)
+	assert.NotEmpty(v.t, v.audio)
+	return hasLeft
+}
+
+func TestViewerStaysWhenEveryEdgeIsEquallyLate(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		assert.False(t, v.leavesLateEdge(20*time.Millisecond))
+	}, client.ProtocolPushSingle)
+}
+
+func TestViewerLeavesALateEdgeForOneThatIsLessLate(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		assert.True(t, v.leavesLateEdge(500*time.Millisecond))
+	}, client.ProtocolPushSingle)
+}

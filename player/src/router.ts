@@ -280,6 +280,8 @@ export class Router {
     if (stream.role === "active" && stream.nextAudio >= this.host.audio.nextIndex) {
       this.#failureCount = 0;
       if (!isLate) this.closeStreams(({ role }) => role === "hedge");
+      // The serving edge has caught up, so no hedge is ahead any more.
+      for (const other of this.streams) other.leadTime = undefined;
     }
     if (stream.role !== "hedge" || !isFirstCopy) return;
     stream.leadTime ??= now;

@@ -178,7 +178,7 @@ export interface Stream {
   /** The last state that the edge sent. */
   state?: EdgeState;
   /** Since when a hedge is ahead of the serving edge, whether it opened during a backoff, and whether its first playlist had a new part. */
-  leadTime?: number;
+  leadTime?: number | undefined;
   isInBackoff?: boolean;
   wasAhead?: boolean;
   /** True once the edge has asked the viewer to continue at another node behind the same URL. */

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import hedgerVectors from "../../internal/playback/failover/testdata/hedger.json";
 import joinerVectors from "../../internal/playback/failover/testdata/joiner.json";
 import { type Attempt, Hedger, Joiner, type Lead, type Reception, replacesServingEdge } from "../src/failover.js";
-import { Router, type StreamTracks } from "../src/router.js";
+import { Router, type RouterHost, type StreamTracks } from "../src/router.js";
 import type { Stream } from "../src/stream.js";
 
 interface HedgerStep {
@@ -85,3 +85,32 @@ test("a retired rendition that still plays stays open until a distant keyframe o
   for (const { meter } of router.streams) meter.readTime = 14_000;
   assert.deepEqual(requireVideo(14_000, 4), [4]);
 });
+
+for (const [lagParts, expectedUrl] of [
+  [0, "http://a"],
+  [2, "http://b"],
+] as const) {
+  test(`a late edge that trails a late hedge by ${lagParts} parts and 20 ms leaves the viewer at ${expectedUrl}`, () => {
+    const createStream = (url: string, role: Stream["role"]) =>
+      ({
+        edge: { url },
+        role,
+        hasAudio: true,
+        nextAudio: 0,
+        meter: { readTime: 0 },
+        controller: new AbortController(),
+      }) as Stream;
+    const [serving, hedge] = [createStream("http://a", "active"), createStream("http://b", "hedge")];
+    const host = { audio: { nextIndex: 0 }, hasHeartbeats: true };
+    const router = new Router(host as RouterHost, serving.edge, [hedge.edge]);
+    router.streams = [serving, hedge];
+    for (let index = 2; index < 12; index++) {
+      hedge.nextAudio = index + 1;
+      router.observeAudio(200 * index, hedge, true, true);
+      host.audio.nextIndex = index + 1;
+      [serving.nextAudio, serving.meter.readTime] = [index + 1 - lagParts, 200 * index + 20];
+      router.observeAudio(200 * index + 20, serving, false, true);
+    }
+    assert.equal(router.edge.url, expectedUrl);
+  });
+}
