@@ -10,4 +10,6 @@
 
 **Cost.** A first start, a restore and a restart of several members at once need a majority of the regional nodes. The new method `directory.get_membership` keeps that from downloading every directory.
 
+**Regression.** The tester of the fix, a model, lost a site with half of the regional nodes, and cut the power of the others. The registry stayed down with intact logs. Every node of a majority of the regions is now a quorum too (`TestMembershipIsConfirmedWithoutTheLargestRegion`, which failed first). Two such quorums need not share a node with a majority, which does not matter: any regional node with a later revision exposes an outdated log.
+
 **Tests.** `TestMembersWithOutdatedLogsStartNoSecondRegistry`, `TestRestartOfOneMemberNeedsNoRegionalNode`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -54,15 +55,21 @@ func (s *Service) handleGetMembership(context.Context, string, struct{}) (pollRe
 	return pollResponse{Page: cluster.Page{Update: cluster.Update{Revision: s.env.Directory.Revision(), Membership: &membership, MembershipRevision: revision}}}, nil
 }
 
-// ConfirmMembership copies the membership from a majority of the regional nodes, which save it. It does not involve the registry.
-// It returns the highest revision of their directories.
+// ConfirmMembership copies the membership from a quorum of the regional nodes, which save it. It does not involve the registry.
+// It returns the highest revision of their directories. One site can have half of the nodes, so
+// a quorum is a majority of the nodes, or every node in a majority of the regions.
 func ConfirmMembership(ctx context.Context, env *service.Environment) (revision int64, err error) {
-	var names []string
+	nodeRegions, unansweredCounts := map[string]string{}, map[string]int{}
 	for _, node := range env.Directory.Members().WithRole(cluster.RoleRegional) {
-		names = append(names, node.Name)
+		nodeRegions[node.Name] = node.Region
+		unansweredCounts[node.Region]++
 	}
-	revisions := make(chan int64, len(names))
-	err = CallMajority(ctx, names, func(ctx context.Context, name string) error {
+	type answer struct {
+		region   string
+		revision int64
+	}
+	answers := make(chan answer, len(nodeRegions))
+	err = CallMajority(ctx, slices.Collect(maps.Keys(nodeRegions)), func(ctx context.Context, name string) error {
 		response, err := transport.Download[struct{}, pollResponse](ctx, env.Transport, name, methodGetMembership, struct{}{}, transferTimeout)
 		if err != nil && transport.IgnoreUnknownMethod(err) == nil {
 			// Every directory is newer than revision -1, so the node does not hold the poll.
@@ -70,12 +77,20 @@ func ConfirmMembership(ctx context.Context, env *service.Environment) (revision 
 		}
 		if err == nil {
 			env.Directory.Apply(cluster.Update{Membership: response.Update.Membership, MembershipRevision: response.Update.MembershipRevision})
-			revisions <- response.Update.Revision
+			answers <- answer{nodeRegions[name], response.Update.Revision}
 		}
 		return err
 	})
-	for range len(revisions) {
-		revision = max(revision, <-revisions)
+	completeRegionCount := 0
+	for range len(answers) {
+		received := <-answers
+		revision = max(revision, received.revision)
+		if unansweredCounts[received.region]--; unansweredCounts[received.region] == 0 {
+			completeRegionCount++
+		}
+	}
+	if completeRegionCount > len(unansweredCounts)/2 {
+		return revision, nil
 	}
 	return revision, err
 }

@@ -37,7 +37,7 @@ import (
 // If a reply changes the voters during step 2, the recovery starts again.
 //
 // Members that are all recovering may all have bad disks. Unless enough replies are from members
-// that run Raft, the log must therefore have every change that a majority of the regional nodes has.
+// that run Raft, the log must therefore have every change that a quorum of the regional nodes has.
 const (
 	methodFence = "registry.fence"
 	// fenceTermStep exceeds the terms that a member can gain in elections that no
@@ -113,14 +113,14 @@ type recovery struct {
 	newest  *replayedLog
 	// term is the highest term in any reply.
 	term uint64
-	// regionalRevision is the highest revision of a majority of the regional nodes, or nil until they have supplied it.
+	// regionalRevision is the highest revision of a quorum of the regional nodes, or nil until they have supplied it.
 	regionalRevision atomic.Pointer[int64]
 	// startConfirmation starts confirmMembership at its first call.
 	startConfirmation func()
 }
 
 var (
-	errLogUnconfirmed = errors.New("no running member confirms it, and no majority of the regional nodes has answered")
+	errLogUnconfirmed = errors.New("no running member confirms it, and no quorum of the regional nodes has answered")
 	errLogOutdated    = errors.New(`it is older than the regional nodes' directory: start a member that has the current log, or run "livedge restore"`)
 	errNoRestoredLog  = fmt.Errorf(`if no member has started on the %s of "livedge restore", copy that into data_dir`, RestoredLogName)
 )
