@@ -25,6 +25,19 @@
 
 **Cost.** Bids that exceed a capped link get 503 and not 429, because only the origin knows the quota and the IDs. A flood on one channel also gives 503 to bids of other channels between the same two nodes. An audio-only origin accepts fewer bids than the quota. A request's header has two more bytes, and a response has a new outcome, which earlier releases read as a drop.
 
+**Regression.** The tester of the fix, a model, sent 160 small bids a second, with and without registry requests, across caps of 2.5 and 4 Mbit/s. 32 to 42% of the bids and up to 61% of the channel creations got 503, and none with 5237dcef. 5% of a shedding link's rate is almost nothing, a flow stayed deferred while any message was, and the backlog's age alone refused calls. Now a flow takes its room from video until a queue persists, only the backlog's size refuses, and an event's request retries for its 8 s. The paragraphs above describe the first version.
+
+| Limit on a flow beyond its window | Tester's runs without a 503 | Seeds of the flood test with audio over 1.5 s late |
+|---|---|---|
+| While the queue exceeds 150 ms | 3 of 3 | 5 of 24, up to 4.7 s |
+| While it exceeds 30 ms | 2 of 3 | 0 of 120, and one late close |
+| For 1 s after it has exceeded 75 ms | 1 of 4 | 0 of 120 |
+| The same, once that has lasted 500 ms | 3 of 4 | 0 of 120 |
+| The same, with a floor of 16 kB/s for 1 kB/s | 5 of 5 | 4 of 120, up to 2.1 s |
+| 400 ms and 12 kB/s, which was chosen | 5 of 5 | 0 of 120 |
+
+Holds of 2 s were worse on both sides. The values were chosen on these inputs. Under those caps the p99 of a bid is 1.1 to 3.7 s, and was under 1.5 s with 5237dcef. `TestFlowWithinACapIsNotRefused` fails with the first version.
+
 **Open.** Accepted events still travel with the audio to edges and viewers, so a narrow backhaul or last mile needs room for them.
 
 **Tests.** `TestFlowBeyondACapDelaysNeitherAudioNorAnotherFlow`, `TestBurstOfCallsPassesAWideCap`, `TestCallsBeyondACapAreRefusedAndUrgentOnesPass`, `TestEventsTakeAnEighthOfLinksWithoutRoomForVideo`.

@@ -48,5 +48,5 @@ func (t *Transport) isFlowFull(peer, flow string) bool {
 	}
 	p, now := t.lockPeer(peer)
 	defer p.unlock(now)
-	return p.link.IsFlowFull(now, flow)
+	return p.link.IsFlowFull(flow)
 }

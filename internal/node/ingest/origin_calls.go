@@ -50,7 +50,7 @@ var errRefusalUnconfirmed = errors.New("one replica refused the request, but ano
 
 // callOrigin tries the channel's replicas until the origin answers, or until a
 // majority expects no origin. It then returns no result and the state of the show.
-// A call to a silent or slow replica stays open while the others are called. A round that met transport.ErrBusy is the last.
+// A call to a silent or slow replica stays open while the others are called.
 // If Result is a writeResult, a refusal is returned only once every call has answered that it applied nothing.
 func callOrigin[Request, Result any](ctx context.Context, env *service.Environment, channel, method string, request Request) (*Result, ShowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
@@ -143,9 +143,6 @@ func callOrigin[Request, Result any](ctx context.Context, env *service.Environme
 					return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, errors.Join(ctx.Err(), lastError))
 				}
 			}
-		}
-		if len(isCalling) == 0 && errors.Is(lastError, transport.ErrBusy) {
-			return nil, "", fmt.Errorf("reach the origin of channel %s: %w", channel, lastError)
 		}
 	}
 }

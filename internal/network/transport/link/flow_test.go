@@ -25,7 +25,7 @@ func TestFlowBeyondACapDelaysNeitherAudioNorAnotherFlow(t *testing.T) {
 			const floodStart = faultStart + onsetTime
 			interval := time.Duration(float64(callBytes) * 8e3 / (mbps * (2 + 18*n.random.Float64())))
 			n.repeat(floodStart, max(interval, ms/4), func() {
-				if !checksFlow || !calls.sender.IsFlowFull(calls.sender.getTime(), "bid") {
+				if !checksFlow || !calls.sender.IsFlowFull("bid") {
 					// The rank only separates these parts from the closes.
 					calls.offer(Message{Flow: "bid", ShedRank: 1}, callBytes)
 				}
@@ -61,7 +61,7 @@ func TestBurstOfCallsPassesAWideCap(t *testing.T) {
 		n.during(faultStart, Never, conditions{mbps: 15})
 		n.runUntil(faultStart + 2*onsetTime)
 		for range 100 {
-			assert.False(t, calls.sender.IsFlowFull(calls.sender.getTime(), "bid"), "seed %d", seed)
+			assert.False(t, calls.sender.IsFlowFull("bid"), "seed %d", seed)
 			calls.offer(Message{Flow: "bid"}, 300)
 			n.runUntil(n.now + 20*ms)
 		}
@@ -76,9 +76,28 @@ func TestFlowOnAFreeLinkStaysControl(t *testing.T) {
 	n := newNetwork(t, 0)
 	w := n.startWorkload(70 * ms)
 	n.repeat(time.Second, 10*ms, func() {
-		assert.False(t, w.sender.IsFlowFull(w.sender.getTime(), "bid"))
+		assert.False(t, w.sender.IsFlowFull("bid"))
 		w.offer(Message{Flow: "bid"}, 2200)
 	})
 	n.runUntil(3 * time.Second)
 	assert.Zero(t, w.sender.Counters()[Bulk])
+}
+
+// The calls take a fifth of a cap that video keeps full.
+func TestFlowWithinACapIsNotRefused(t *testing.T) {
+	for seed := range max(*seedCount, 6) {
+		n := newNetwork(t, seed)
+		n.startWorkload(70*ms).addChannels(4, ladder)
+		calls, refusedCount := n.startWorkload(120*ms), 0
+		n.during(faultStart, Never, conditions{mbps: 2.5})
+		n.repeat(faultStart+onsetTime, 6*ms, func() {
+			if calls.sender.IsFlowFull("bid") {
+				refusedCount++
+			} else {
+				calls.offer(Message{Flow: "bid"}, 350)
+			}
+		})
+		n.runUntil(faultEnd)
+		assert.Zero(t, refusedCount, "seed %d", seed)
+	}
 }

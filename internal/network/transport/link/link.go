@@ -165,7 +165,7 @@ func (l *Link) Offer(now time.Duration, message Message) bool {
 	if message.Class == Bulk {
 		lifetime = maxBulkLifetime
 	} else if message.Class == Control && message.Flow != "" {
-		if messageFlow = l.findFlow(message.Flow); !messageFlow.admitControl(now, size, l.getRate()) {
+		if messageFlow = l.findFlow(message.Flow); !messageFlow.admitControl(now, size, l.getRate(), l.hasLongQueue()) {
 			message.Class, message.IsCall = Bulk, true
 			l.noteDeferral(now)
 		}
@@ -181,7 +181,7 @@ func (l *Link) Offer(now time.Duration, message Message) bool {
 	if queued := newOutgoing(message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
 		l.outboxes[queued.lane].drop(queued, DropOverflow)
 	} else if l.outboxes[queued.lane].push(queued); messageFlow != nil {
-		messageFlow.addMessage(now, queued)
+		messageFlow.addMessage(queued)
 	}
 	return true
 }
