@@ -96,3 +96,25 @@ A tester, a model, read the changes to existing tests and to the checker after c
 | `TestUplinkJitterWithoutACapDelaysVideoByUnderOneSecond`, the check of capture order | No | Stricter: an ordinary test with two more cases, and no tolerance of 1 ms |
 | `TestStockPlayersShowTheHost` and the seller's tests | Yes: they cannot read the barcode of a derived rendition | Same assertions, but **narrower:** their channels have `transcode: off`, which is not the default |
 | The tests of `transport/link` and `ingest/timeline` | No | They run without the race detector. Neither package nor its tests has a `go` statement |
+
+## With the fixes after 5237dcef
+
+Four testers, models, read the changes to existing tests. They wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `checkSiteLoss` in `test/frames` | No skip, and shows that end or have no next host. It settles for 75 s, not 45, and imitates the election | Stricter overall |
+| The viewer of `test/frames` | It releases chunks by the product's `AllowsChunk`, as an edge does | **Looser:** `checkViewers` no longer sees the chunks that this rejects |
+| `TestAudioThatResumesFromItsOldTimestampStaysAligned` | A pause of 140 ms is corrected after two sender reports, not one | **Looser:** 16.5 s, not 11 s. One report cannot be told from a bad one |
+| Two vectors of `ladder.json` | A second collapse ends the delegation, and a proxy's lag is 1,100 ms, not 700 | **Looser** |
+| `TestViewerStepsDownByItselfBehindAProxy` | The proxy is visible, with the same 1.5 s. A new case with a hidden proxy allows 2 s | **Looser** for a hidden proxy |
+| `restore/plan_test.go`, `restore_test.go` | Expected versions come from `raiseVersion`, and an equality is a lower bound | **Slightly looser.** `sequence_test.go` checks their order |
+| `TestEventBetweenShowsIsNotSavedInTheNextGeneration` | It waits until the lost origin is silent, since a call that was sent to it now has an unknown outcome | Same assertions, **narrower** |
+| `TestOpensDataOfEarlierReleases` | It ignores the new field `absent_parts` | As strict on the earlier fields |
+| `TestChunksStopSoonAfterTheLastSavedEntry`, `TestReadFragment`, `TestFullDiskRefusesVideoFirstAndRetentionFreesIt`, `TestVersion1FilesOpen`, `sender.json`, the tests of SRT, Opus, playout, the archive and `init`, and the fixtures of replicas, shows and the virtual edge | They follow a fixed behaviour, a new field or a signature | As strict or stricter |
+| Two rows of `TestOriginsLeaveANodeThatStaysBusyAfterItHasDelayedViewers` | Slow ticks are reported as lag, which they now are | Same expectations. Read by the coordinator, a model |
+| `regional-overload.yaml` | 180% again, not 150% | Stricter. Read by the coordinator |
+| The emulator's egress cap, and the mock edges | A viewer behind the cap sees another address, and so a proxy. Its buffer is unchanged. Browser tests on loopback now use the player's ladder, so only mocks cover the edge's choice in a browser | **Narrower.** No second reader |
+| The restore of the shows' simulation | It writes `lineage` | No assertion changed. No second reader |
+
+The original tests of LOSS-9, SEC-2, WRONG-7, WRONG-24 and LIVE-8 are back as expected failures.

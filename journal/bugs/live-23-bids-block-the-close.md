@@ -36,7 +36,7 @@
 | The same, with a floor of 16 kB/s for 1 kB/s | 5 of 5 | 4 of 120, up to 2.1 s |
 | 400 ms and 12 kB/s, which was chosen | 5 of 5 | 0 of 120 |
 
-Holds of 2 s were worse on both sides. The values were chosen on these inputs. Under those caps the p99 of a bid is 1.1 to 3.7 s, and was under 1.5 s with 5237dcef. `TestFlowWithinACapIsNotRefused` fails with the first version.
+Holds of 2 s were worse on both sides. The values were chosen on these inputs. Under those caps the p99 of a bid is 1.1 to 3.7 s, and was at most 1.5 s with 5237dcef. `TestFlowWithinACapIsNotRefused` fails with the first version.
 
 **Open.** Accepted events still travel with the audio to edges and viewers, so a narrow backhaul or last mile needs room for them.
 
