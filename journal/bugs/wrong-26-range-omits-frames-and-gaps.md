@@ -10,7 +10,7 @@ Walking back by index in the replicas' reader would cost less, but the archive s
 
 The first version chose the last run by its first frame, so resent frames that overlap gave a false `not_saved`. Seeds 321 and 1392 of `test/frames` showed it (`TestResentFramesAtTheEndOfARangeAreNoLoss`).
 
-The tester of the fix, a model, found that a range with under 1 s of one track's pause still listed no gap. The length of the whole pause now decides (`TestRangeListsTheGapOfOneTrack`, which failed first).
+The tester of the fix, a model, found that a range with under 1 s of one track's pause still listed no gap. The length of the whole pause now decides (`TestRangeListsTheGapOfOneTrack`, which failed first). Such a gap gets no filler: with it, the file was no prefix of the whole recording, and `TestManagementAPI` failed.
 
 **Cost.** Each scan reads 4 s more. A range that starts off air or after an outage reads up to 6 minutes of entries once more, and answers 503 if those are unreadable. A range that starts or ends in an outage gets filler, so its checksum differs from that of 5237dcef. Other ranges keep theirs.
 

@@ -111,6 +111,9 @@ func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary
 	}
 	w.coverEvents(w.findOffAirSpan(maxTime).from.Add(media.MaxPartDuration))
 	w.coverRangeEnd(summary)
+	for _, track := range w.tracks {
+		track.reportFinalPause(w.getEnd())
+	}
 	w.writeEvents(maxTime, w.getEnd())
 	w.endSection()
 	return w.err

@@ -186,13 +186,8 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 		} else if t.Audio != nil {
 			minDuration = minOutage
 		}
-	} else if next == nil {
-		if t.precedesLoss {
-			cause = CauseNotSaved
-		}
-		if t.finalPause >= minStillDuration && (t.Audio != nil || t.last == nil || t.finalPause >= getStillLimit(t.last)) {
-			minDuration = minOutage
-		}
+	} else if next == nil && t.precedesLoss {
+		cause = CauseNotSaved
 	}
 	if t.isComplete || !isOutage && !t.isInGap && end-t.getEnd() < minDuration || t.toTicks(limit) <= t.endTicks {
 		return
@@ -208,6 +203,19 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 	case limit == end || limit-t.getEnd() >= fragmentDuration:
 		t.appendSlate(t.toTicks(limit), cause)
 	}
+}
+
+// reportFinalPause reports the start of a gap that is too short in the range to get filler. The range thus stays a prefix of the whole recording.
+func (t *trackWriter) reportFinalPause(end time.Duration) {
+	isGap := t.finalPause >= minStillDuration && (t.Audio != nil || t.last == nil || t.finalPause >= getStillLimit(t.last))
+	if !isGap || t.isInGap || end-t.getEnd() < minOutage {
+		return
+	}
+	cause := CauseHostOutage
+	if t.precedesLoss {
+		cause = CauseNotSaved
+	}
+	t.reportGap(t.toTicks(end), cause)
 }
 
 // reportGap adds the time from the end of the track until endTicks to the manifest's gaps.
