@@ -1,4 +1,4 @@
-# Frames that viewers saw were not recorded without a host
+# LOSS-35: frames that viewers saw were not recorded without a host
 
 **Found by** the core tester and the record tester, both models. With `release: saved`, the last 2 to 5 pictures of a show were missing after the origin crashed within 2 s of its end, and 9 to 12 short runs after all replicas restarted and no host returned. A review added the deletion of a live channel. `test/frames` skipped these seeds.
 

@@ -1,4 +1,4 @@
-# After a failover, new frames got positions that viewers had passed
+# WRONG-28: after a failover, new frames got positions that viewers had passed
 
 **Found by** the checker in `regional-degradation`, and reproduced by the limits tester and the record tester, both models. Video played 3.7 s off its audio, audio frames arrived twice, and about 175 were skipped without a signal.
 

@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // Each log in testdata was written by the leader of a running cluster of that release. The channel "show" has
@@ -272,4 +273,17 @@ func TestStateDirectoryWithARevokedSecretIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenPath, []byte("rotated-token-0123456789\n"), 0o600))
 	_, state := runRestore(t, options)
 	require.Equal(t, fingerprints, cluster.ListRevokedSecrets(state.FindSetting(cluster.RevokedSecretsSettingKey).Value))
+}
+
+func TestRestoreKeepsADeletionThatARegionalDirectoryHas(t *testing.T) {
+	knownbug.ExpectFailure(t, "SEC-16", func(t *testing.T) {
+		options, newer := newOptions(t, latestBackup), newDirectory(decodeLogFile(t, latestBackup))
+		deleted := newer.GetChannelRecord("show")
+		deleted.Revision, deleted.Deleted = newer.Revision()+1, true
+		newer.Apply(cluster.Update{Revision: deleted.Revision, Channels: []*cluster.Channel{&deleted}})
+		path := filepath.Join(provision.GetDataDirectory(options.StateDirectory, "r2-regional-0"), directory.FileName)
+		require.NoError(t, statefile.Write(path, newer.ChangesSince(0)))
+		result, _ := runRestore(t, options)
+		require.NotContains(t, result.Channels, "show")
+	})
 }

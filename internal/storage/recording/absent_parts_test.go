@@ -11,6 +11,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestAbsentPartsRepeatAnExportAfterTheyAreSaved(t *testing.T) {
@@ -56,4 +57,20 @@ func TestParsePartSet(t *testing.T) {
 		_, err := ParsePartSet(text)
 		require.Error(t, err, text)
 	}
+}
+
+func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) {
+		whole := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		finishSession(whole.cutGeneration(0, publish.Start{}, 0, 6*time.Second), true, showStart.Add(6*time.Second))
+		partial := &cutStore{t: t, records: whole.records, payloads: maps.Clone(whole.payloads)}
+		delete(partial.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: whole.records[20].Entry.Index})
+		var files [2]bytes.Buffer
+		for index, store := range []Store{partial, whole} {
+			export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
+			require.NoError(t, err)
+			require.NoError(t, export.WriteFile(t.Context(), &files[index]))
+		}
+		require.True(t, bytes.Equal(files[0].Bytes(), files[1].Bytes()))
+	})
 }

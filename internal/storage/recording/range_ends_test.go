@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -154,4 +155,21 @@ func TestResentFramesAtTheEndOfARangeAreNoLoss(t *testing.T) {
 	require.True(t, track.precedesLoss())
 	track.addBoundaryRuns([]Run{newRun(0, 20, 0)})
 	require.False(t, track.precedesLoss())
+}
+
+func TestRangeLongAfterTheStartOfALossHasItsCause(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-39", func(t *testing.T) {
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
+		require.NoError(t, err)
+		publishBacklog(t, cutter, showStart, 40*time.Second, 0, func(frame publish.Frame) bool {
+			return frame.Track == media.TrackAudio || frame.DecodeTime < 4*time.Second || frame.DecodeTime >= 36*time.Second
+		})
+		whole, err := store.exportManifest(time.Time{}, time.Time{})
+		require.NoError(t, err)
+		from, to := showStart.Add(28*time.Second), showStart.Add(32*time.Second)
+		manifest, err := store.exportManifest(from, to)
+		require.NoError(t, err)
+		requireSameGaps(t, whole, manifest, from, to, "24 s into the loss")
+	})
 }
