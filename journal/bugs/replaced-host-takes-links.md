@@ -11,3 +11,5 @@
 **Cost.** If a machine restarts without closing an idle link, its new process waits until the old one is found silent. If the old host connects first, the link is unusable for 3 s.
 
 **Test.** `TestLinkMovesFromAReplacedHostToItsSuccessorAndStays`. All four variants had no link after 30 s before the fix.
+
+The test first failed by chance, in 16 of 288 cases under load: it assumed that the replaced host connects before its running successor. The successor now starts afterwards, and 0 of 288 failed.

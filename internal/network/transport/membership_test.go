@@ -93,10 +93,14 @@ func TestLinkMovesFromAReplacedHostToItsSuccessorAndStays(t *testing.T) {
 				t.Parallel()
 				nodes, name := startRegionalPair(t), names[0]
 				observer := nodes.Node(names[1]).Transport
-				transport.Serve(nodes.Node(name).Transport, "ping", func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 				messages := collectMessages(nodes.Node(names[1]))
-				startReplacedHost(t, nodes, name, names[1], hasSameAddress).Send(names[1], transport.Message{Kind: testKind, Class: transport.Control})
-				receive(t, messages)
+				nodes.Stop(name) // A successor that runs can connect first, and the replaced host is then refused.
+				replaced := startReplacedHost(t, nodes, name, names[1], hasSameAddress)
+				require.Eventually(t, func() bool {
+					replaced.Send(names[1], transport.Message{Kind: testKind, Class: transport.Control})
+					return len(messages) > 0
+				}, testTimeout, 10*pollPeriod)
+				transport.Serve(nodes.Restart(name).Transport, "ping", func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 				require.Eventually(t, func() bool {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 					defer cancel()
