@@ -7,20 +7,39 @@ Run it under taskset to limit the cores of all processes. It needs PyYAML.
 import argparse
 import json
 import math
+import os
 import pathlib
 import subprocess
 import tempfile
+import time
 
 import yaml
 
 
+def pin_first_regional_node(bench: subprocess.Popen, description_path: pathlib.Path, cores: list[int]) -> None:
+    while bench.poll() is None and not description_path.exists():
+        time.sleep(0.05)
+    if description_path.exists():
+        node = next(node for node in json.loads(description_path.read_text())["nodes"] if node["role"] == "regional")
+        subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(node["pid"])], stdout=subprocess.DEVNULL, check=True)
+
+
 def run_bench(arguments: argparse.Namespace, scale: float) -> dict:
     with tempfile.TemporaryDirectory() as directory:
-        report_path = pathlib.Path(directory, "report.json")
-        command = [arguments.livedge, "bench", arguments.scenario, "--quiet", "--report", report_path]
-        bench = subprocess.run([*command, "--scale-channels", str(scale), "--scale-viewers", str(scale)], capture_output=True, text=True, check=False)
+        report_path, state_directory, scenario_path = pathlib.Path(directory, "report.json"), pathlib.Path(directory, "state"), arguments.scenario
+        cores = sorted(os.sched_getaffinity(0))
+        if arguments.pin:
+            scenario, scenario_path = yaml.safe_load(scenario_path.read_text()), pathlib.Path(directory, "scenario.yaml")
+            scenario["topology"]["regions"][0]["cpu_cores"] = arguments.pin
+            scenario_path.write_text(yaml.safe_dump(scenario))
+        command = ["taskset", "--cpu-list", ",".join(map(str, cores[arguments.pin :])), arguments.livedge, "bench", scenario_path, "--quiet"]
+        command += ["--report", report_path, "--state-dir", state_directory, "--scale-channels", str(scale), "--scale-viewers", str(scale)]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as bench:
+            if arguments.pin:
+                pin_first_regional_node(bench, state_directory / "cluster.json", cores[: arguments.pin])
+            _, error_output = bench.communicate()
         if not report_path.exists():
-            raise SystemExit(f"livedge bench wrote no report: {bench.stderr}")
+            raise SystemExit(f"livedge bench wrote no report: {error_output}")
         return json.loads(report_path.read_text())
 
 
@@ -40,6 +59,7 @@ def main() -> None:
     parser.add_argument("highest", type=int, help="a channel count that is expected to fail")
     parser.add_argument("--steps", type=int, default=4, help="number of runs")
     parser.add_argument("--livedge", default="livedge", help="the binary")
+    parser.add_argument("--pin", type=int, default=0, metavar="CORES", help="give the first regional node this many cores, and all other processes the rest")
     arguments = parser.parse_args()
     scenario_count = sum(group["count"] for group in yaml.safe_load(arguments.scenario.read_text())["channels"])
     low, high, results = arguments.lowest, arguments.highest, {}
