@@ -24,13 +24,13 @@ func (s *stream) appendMedia(record Record) bool {
 	if hasRoom && s.proposeMedia(record) {
 		return true
 	}
-	if !hasRoom || s.machine.deferredBytes+record.Size > maxDeferredBytes {
+	if !hasRoom || s.machine.deferredBytes.Load()+int64(record.Size) > maxDeferredBytes {
 		origin.needsResend = true
 		return false
 	}
 	record.Rank = RankBackground
 	origin.deferred = append(origin.deferred, record)
-	s.machine.deferredBytes += record.Size
+	s.machine.deferredBytes.Add(int64(record.Size))
 	return true
 }
 
@@ -70,7 +70,7 @@ func (s *stream) retryDeferred() {
 			return false
 		}
 		m.transferCredit -= weighPart(record.Size)
-		m.deferredBytes -= record.Size
+		m.deferredBytes.Add(-int64(record.Size))
 		return true
 	})
 }
@@ -78,6 +78,6 @@ func (s *stream) retryDeferred() {
 // hasRoomForResend reports whether this origin could save what its host would send again.
 func (s *stream) hasRoomForResend() bool {
 	m := s.machine
-	return !m.declinesLeadership() && !m.node.DiskBehind && m.deferredBytes < maxDeferredBytes/2 && len(s.origin.deferred)+len(s.origin.unsaved) == 0 &&
+	return !m.declinesLeadership() && !m.node.DiskBehind && m.deferredBytes.Load() < maxDeferredBytes/2 && len(s.origin.deferred)+len(s.origin.unsaved) == 0 &&
 		len(s.log.pending) < backlogLimit/2 && !slices.ContainsFunc(s.log.listGaps(ResendWindow), func(slot Slot) bool { return !s.isLost(slot) })
 }

@@ -35,7 +35,7 @@ func TestOriginSavesResentPartsOfEntriesThatItDoesNotHoldYet(t *testing.T) {
 	for index := first; index < end; index++ {
 		require.NotZero(t, s.saved[Slot{index, media.VideoTrack(1)}])
 	}
-	require.Zero(t, s.findNode("a").machine.deferredBytes)
+	require.Zero(t, s.findNode("a").machine.deferredBytes.Load())
 }
 
 func TestPartsThatTheDiskRefusesAreSavedLaterOrResent(t *testing.T) {
@@ -45,10 +45,10 @@ func TestPartsThatTheDiskRefusesAreSavedLaterOrResent(t *testing.T) {
 	origin.fullUntil, origin.state.DiskBehind = s.now+time.Millisecond, true
 	_, isKept := origin.appendPart(kept, 0)
 	require.True(t, isKept)
-	origin.machine.deferredBytes += maxDeferredBytes
+	origin.machine.deferredBytes.Add(maxDeferredBytes)
 	_, isKept = origin.appendPart(dropped, 0)
 	require.False(t, isKept)
-	origin.machine.deferredBytes -= maxDeferredBytes
+	origin.machine.deferredBytes.Add(-maxDeferredBytes)
 	s.advance(3 * time.Second)
 	require.NotContains(t, s.saved, kept)
 	require.Equal(t, epoch, s.getStatus("a").Epoch)

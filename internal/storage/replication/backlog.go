@@ -67,6 +67,11 @@ func (s *stream) queueOverdue(slot Slot) {
 
 // sendBacklog makes the next attempt for overdue slots, as far as the transfer windows allow.
 func (s *stream) sendBacklog() {
+	if len(s.overdue) == 0 {
+		return
+	}
+	s.machine.budgetMutex.Lock()
+	defer s.machine.budgetMutex.Unlock()
 	now := s.machine.now
 	for ; len(s.overdue) > 0; s.overdue = s.overdue[1:] {
 		pending := s.log.pending[s.overdue[0]]

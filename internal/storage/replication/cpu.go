@@ -3,6 +3,8 @@ package replication
 import (
 	"math"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 const (
@@ -37,12 +39,39 @@ type cpuMeter struct {
 // weighPart returns the number of parts that a payload of size bytes counts as.
 func weighPart(size int) float64 { return max(float64(size)/partBytes, 1) }
 
+// partCounts is the work of one stream for cpuMeter and shedder, whose fields have the same meaning.
+type partCounts struct {
+	liveCount, backgroundCount float64
+	rankCount                  int
+}
+
+func (c *partCounts) countWrite(record *Record) {
+	if c.countPart(record.Size, record.Rank == RankBackground); record.Rank < media.MaxRenditions && record.Track.IsVideo() {
+		c.rankCount = max(c.rankCount, int(record.Rank)+1)
+	}
+}
+
 // countPart notes a part that is written, or that is read for a peer.
-func (c *cpuMeter) countPart(size int, isBackground bool) {
+func (c *partCounts) countPart(size int, isBackground bool) {
 	if isBackground {
 		c.backgroundCount += weighPart(size)
 	} else {
 		c.liveCount += weighPart(size)
+	}
+}
+
+// takeCounts moves counts to the node's measurements.
+func (m *Machine) takeCounts(counts *partCounts) {
+	m.cpu.liveCount, m.cpu.backgroundCount = m.cpu.liveCount+counts.liveCount, m.cpu.backgroundCount+counts.backgroundCount
+	m.rankCount, *counts = max(m.rankCount, counts.rankCount), partCounts{}
+}
+
+// measureStreams sums what the node's decisions need of all streams, because no stream may read another between ticks.
+func (m *Machine) measureStreams() {
+	m.totalWeight = 0
+	for _, s := range m.order {
+		m.takeCounts(&s.counts)
+		m.totalWeight += s.getWeight()
 	}
 }
 

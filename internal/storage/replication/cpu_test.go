@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -54,9 +55,7 @@ func (n *loadedNode) run(duration time.Duration, liveUtilization float64, hasBac
 	m := n.machine
 	for range duration / timerInterval {
 		partCount := loadedPartRate * timerInterval.Seconds()
-		for number := range int(partCount) {
-			m.countWrite(&Record{Slot: Slot{Track: media.TrackVideo0}, Rank: uint8(number % 3)})
-		}
+		m.takeCounts(&partCounts{liveCount: math.Floor(partCount), rankCount: 3})
 		if hasBacklog {
 			backgroundCount := m.GetTransferRate() * timerInterval.Seconds()
 			m.cpu.backgroundCount, partCount = backgroundCount, partCount+backgroundCount

@@ -12,6 +12,8 @@ const (
 // TakeBacklogCredit returns how many of the requestedBytes of its backlog the stream's host
 // may send. Hosts share the node's transfer rate, in the order of the calls.
 func (m *Machine) TakeBacklogCredit(id StreamID, requestedBytes int) int {
+	m.budgetMutex.Lock()
+	defer m.budgetMutex.Unlock()
 	if m.node.DiskFull || m.backlogCredit <= 0 {
 		return 0
 	}
@@ -20,6 +22,8 @@ func (m *Machine) TakeBacklogCredit(id StreamID, requestedBytes int) int {
 
 // TakeAudioBacklogCredit is TakeBacklogCredit for audio, which neither unsaved video nor a disk that refuses video delays.
 func (m *Machine) TakeAudioBacklogCredit(id StreamID, requestedBytes int) int {
+	m.budgetMutex.Lock()
+	defer m.budgetMutex.Unlock()
 	// Audio may overdraw the transfer rate by more than a grant for video can, and so precedes the video of every host.
 	if m.backlogCredit <= -2*minBacklogGrant/partBytes {
 		return 0

@@ -161,7 +161,7 @@ func (s *stream) updateCampaign() {
 // selectCampaignEpoch skips a round of epochs if a legacy replica could otherwise succeed an upgraded origin. The higher epoch wins.
 func (s *stream) selectCampaignEpoch() uint64 {
 	epoch, previousOrigin := s.config.getNextEpoch(s.promised, s.machine.self), s.findPeer(s.config.getOwner(s.promised))
-	if previousOrigin != nil && !previousOrigin.isLegacy && slices.ContainsFunc(s.peers, func(other *peer) bool { return other.isLegacy }) {
+	if previousOrigin != nil && !previousOrigin.isLegacy.Load() && slices.ContainsFunc(s.peers, func(other *peer) bool { return other.isLegacy.Load() }) {
 		return s.config.getNextEpoch(epoch, s.machine.self)
 	}
 	return epoch
@@ -386,7 +386,7 @@ func (s *stream) stepDown() {
 		return
 	}
 	for _, record := range s.origin.deferred {
-		s.machine.deferredBytes -= record.Size
+		s.machine.deferredBytes.Add(-int64(record.Size))
 	}
 	s.origin, s.hostWaitsUntil, s.campaignAfter = nil, 0, s.machine.now+candidateGrace
 	s.machine.effects.OnStatusChange(s.id)

@@ -118,7 +118,7 @@ func (s *stream) acknowledge(record *Record) {
 }
 
 func (s *stream) sendAcknowledgement(slot Slot) {
-	s.send(s.machine.getOrAddPeer(s.config.getOwner(s.promised)), Message{kind: typeAcknowledge, epoch: s.promised, slot: slot})
+	s.send(s.getOrAddPeer(s.config.getOwner(s.promised)), Message{kind: typeAcknowledge, epoch: s.promised, slot: slot})
 }
 
 // sweepParked frees the proposals of an origin that has stopped sending.

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"time"
-
-	"github.com/sobel-market/livedge/internal/media"
-)
+import "time"
 
 const (
 	// BusyLag is the event-loop lag at which a node has no CPU left for background work.
@@ -171,16 +167,11 @@ func (m *Machine) updateTransferRate(elapsed time.Duration) {
 	partCount := m.GetTransferRate() * elapsed.Seconds()
 	m.transferCredit, m.backlogCredit = min(m.transferCredit, 0)+partCount, min(m.backlogCredit, 0)+partCount
 	for _, other := range m.peers {
-		if other.transferRate == 0 {
+		transferRate := float64(other.transferRate.Load())
+		if transferRate == 0 {
 			other.transferCredit = 0
 		}
-		other.transferCredit = min(other.transferCredit, 0) + other.transferRate*elapsed.Seconds()
-	}
-}
-
-func (m *Machine) countWrite(record *Record) {
-	if m.cpu.countPart(record.Size, record.Rank == RankBackground); record.Rank < media.MaxRenditions && record.Track.IsVideo() {
-		m.rankCount = max(m.rankCount, int(record.Rank)+1)
+		other.transferCredit = min(other.transferCredit, 0) + transferRate*elapsed.Seconds()
 	}
 }
 

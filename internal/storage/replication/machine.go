@@ -5,12 +5,15 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
 
 // Effects carries out a Machine's decisions. No method may block or call the Machine.
+// Calls for different streams are concurrent if those of the Machine are.
 type Effects interface {
 	// Send sends message. If it needs a payload, the sender first completes it
 	// from the store, at no more than Machine.GetTransferRate, or drops it.
@@ -38,7 +41,8 @@ const (
 	timerInterval = 100 * time.Millisecond
 )
 
-// Machine is the state of one node's replicas. It is not safe for concurrent use.
+// Machine is the state of one node's replicas. Calls that name one stream, other than Restore, Configure
+// and RemoveBefore, may run concurrently for different streams. Any other call needs exclusive access.
 type Machine struct {
 	self             string
 	effects          Effects
@@ -49,9 +53,14 @@ type Machine struct {
 	loadState
 	moveLimits
 	// deferredBytes is the size of the deferred parts of all origins.
-	deferredBytes int
-	peers         map[string]*peer
-	streams       map[StreamID]*stream
+	deferredBytes atomic.Int64
+	// Outside the exclusive calls, budgetMutex guards what streams take from the node's and the peers' budgets: the credits,
+	// transfer windows and range windows, and reserved CPU time. Saving a live part needs none of them.
+	budgetMutex sync.Mutex
+	// peersMutex likewise guards the map peers. It may be acquired while budgetMutex is held.
+	peersMutex sync.Mutex
+	peers      map[string]*peer
+	streams    map[StreamID]*stream
 	// firstGenerations has a lower bound of the generations in streams, for each of their channels.
 	firstGenerations map[string]uint32
 	// otherNodes has every other regional node of the cluster.
@@ -64,7 +73,7 @@ type Machine struct {
 // between starts of a node.
 func NewMachine(self string, seed uint64, effects Effects) *Machine {
 	return &Machine{
-		self: self, effects: effects, process: seed, loadState: newLoadState(), moveLimits: newMoveLimits(), random: rand.New(rand.NewPCG(seed, 0)),
+		self: self, effects: effects, process: seed, loadState: newLoadState(), moveLimits: newMoveLimits(), random: rand.New(&lockedSource{source: rand.NewPCG(seed, 0)}),
 		peers: map[string]*peer{}, streams: map[StreamID]*stream{}, firstGenerations: map[string]uint32{},
 	}
 }
@@ -80,6 +89,18 @@ func (m *Machine) getOrAddStream(id StreamID) *stream {
 		}
 	}
 	return m.streams[id]
+}
+
+// lockedSource is a rand.Source that is safe for concurrent use.
+type lockedSource struct {
+	mutex  sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.Uint64()
 }
 
 func (m *Machine) drawDelay(limit time.Duration) time.Duration {
@@ -132,6 +153,7 @@ func (m *Machine) Tick(now time.Duration) {
 		return
 	}
 	m.timersDueAt = now + timerInterval
+	m.measureStreams()
 	m.updateLoad()
 	for _, other := range m.peers {
 		transferTime := other.clock.getTime(now)
@@ -157,7 +179,7 @@ func (m *Machine) Expire(cutoff int64) {
 // Receive handles a message from the node called from.
 func (m *Machine) Receive(from string, message Message) {
 	if s := m.streams[message.Stream]; s != nil && from != m.self {
-		s.receive(m.getOrAddPeer(from), &message)
+		s.receive(s.getOrAddPeer(from), &message)
 	}
 }
 

@@ -36,6 +36,8 @@ type moveLimits struct {
 	urgentMoves, optionalMoves *rate.Limiter
 	// entriesLateUntil is shortly after an origin on this node last had to repeat an entry.
 	entriesLateUntil time.Duration
+	// totalWeight is the sum of stream.getWeight at the last tick.
+	totalWeight int
 }
 
 func newMoveLimits() moveLimits {
@@ -63,8 +65,8 @@ type moveState struct {
 // listSuccessors returns the replicas that could take over, those that the host reaches first. A legacy one is the last resort.
 func (s *stream) listSuccessors() []*peer {
 	successors := slices.DeleteFunc(slices.Clone(s.peers), func(other *peer) bool { return other.Silent || other.Draining })
-	if !s.machine.mustGiveUpOrigins() && !s.machine.node.Leaving || slices.ContainsFunc(successors, func(other *peer) bool { return !other.isLegacy }) {
-		successors = slices.DeleteFunc(successors, func(other *peer) bool { return other.isLegacy })
+	if !s.machine.mustGiveUpOrigins() && !s.machine.node.Leaving || slices.ContainsFunc(successors, func(other *peer) bool { return !other.isLegacy.Load() }) {
+		successors = slices.DeleteFunc(successors, func(other *peer) bool { return other.isLegacy.Load() })
 	}
 	getPosition := func(other *peer) int {
 		if position := slices.Index(s.origin.reachable, other.name); position >= 0 {
@@ -121,6 +123,17 @@ func (s *stream) tickMove() {
 	}
 }
 
+// getWeight returns the CPU time of the stream's live media, in multiples of a follower's.
+func (s *stream) getWeight() int {
+	switch {
+	case !s.member || !s.needsOrigin():
+		return 0
+	case s.origin != nil:
+		return originWeight
+	}
+	return 1
+}
+
 // reserveRoom reports whether this node would still carry all its live media as the stream's origin, and if so reserves
 // the CPU time. The host's backlog adds nothing, since it gets only what is left.
 func (s *stream) reserveRoom() bool {
@@ -132,16 +145,10 @@ func (s *stream) reserveRoom() bool {
 	} else if m.now < s.handOverUntil {
 		return true
 	}
-	shareCount := 1
-	for _, other := range m.order {
-		if other.origin != nil && other.needsOrigin() {
-			shareCount += originWeight
-		} else if other != s && other.member && other.needsOrigin() {
-			shareCount++
-		}
-	}
+	m.budgetMutex.Lock()
+	defer m.budgetMutex.Unlock()
 	load := m.cpu.getLoad()
-	cost := (originWeight - 1) * load / float64(shareCount)
+	cost := (originWeight - 1) * load / float64(1+max(m.totalWeight-s.getWeight(), 0))
 	if load+m.cpu.reservedLoad+cost > maxUtilization {
 		// The origin asks again, when the measurement is that of live media alone.
 		m.yieldsUntil = m.now + saturationMemory

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -37,14 +38,15 @@ type peer struct {
 	name string
 	PeerState
 	// isLegacy reports a node of release 65ef63e. As the successor of an upgraded origin, it cannot tell which frames that has saved.
-	isLegacy bool
+	isLegacy atomic.Bool
 	// staleUntil is when the messages that waited for the peer's return have arrived.
 	staleUntil time.Duration
 	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
 	impairedAt, keptUpAt time.Duration
 	// transferRate is the peer's last reported Machine.GetTransferRate, or 0 if it reports none.
+	transferRate atomic.Uint64
 	// transferCredit is the number of background parts that it may be sent or asked for in this tick.
-	transferRate, transferCredit float64
+	transferCredit float64
 	// backlog and fetches have the deadline of each background transfer, by clock.
 	backlog, fetches map[media.PartKey]time.Duration
 	ranges           rangeWindow
@@ -68,7 +70,7 @@ func (p *peer) getTransferWindow() int {
 }
 
 // hasTransferCredit reports whether the peer has the CPU and disk time for a further background part.
-func (p *peer) hasTransferCredit() bool { return p.transferRate == 0 || p.transferCredit > 0 }
+func (p *peer) hasTransferCredit() bool { return p.transferRate.Load() == 0 || p.transferCredit > 0 }
 
 // comparePeers puts the peer first that should take a copy: the nearest one that keeps up.
 func comparePeers(a, b *peer) int {
@@ -84,7 +86,27 @@ func comparePeers(a, b *peer) int {
 	return cmp.Compare(getCost(a), getCost(b))
 }
 
+// getOrAddPeer takes no lock if name is a replica of s.
+func (s *stream) getOrAddPeer(name string) *peer {
+	if other := s.findPeer(name); other != nil {
+		return other
+	}
+	return s.machine.getOrAddPeer(name)
+}
+
+// observeMessage notes what message says about its sender. It writes only changes, since all streams share the cache line.
+func (p *peer) observeMessage(message *Message) {
+	if message.hasTransferRate() && p.transferRate.Load() != message.index {
+		p.transferRate.Store(message.index)
+	}
+	if isLegacy := !message.hasFlag(flagUpgraded) && message.kind != typeRange; p.isLegacy.Load() != isLegacy {
+		p.isLegacy.Store(isLegacy)
+	}
+}
+
 func (m *Machine) getOrAddPeer(name string) *peer {
+	m.peersMutex.Lock()
+	defer m.peersMutex.Unlock()
 	if m.peers[name] == nil {
 		m.peers[name] = &peer{name: name, backlog: map[media.PartKey]time.Duration{}, fetches: map[media.PartKey]time.Duration{}}
 	}

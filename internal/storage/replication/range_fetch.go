@@ -145,9 +145,22 @@ func (r *repairRound) removeSupplier(supplier *peer) {
 	r.suppliers = slices.DeleteFunc(r.suppliers, func(other *peer) bool { return other == supplier })
 }
 
-func (f *rangeFetch) remove() {
+func (s *stream) removeRange(f *rangeFetch) {
+	s.machine.budgetMutex.Lock()
+	defer s.machine.budgetMutex.Unlock()
 	isFetch := func(other *rangeFetch) bool { return other == f }
 	f.round.ranges, f.source.ranges.fetches = slices.DeleteFunc(f.round.ranges, isFetch), slices.DeleteFunc(f.source.ranges.fetches, isFetch)
+}
+
+func (s *stream) findUnansweredRange(source *peer, nonce uint64) *rangeFetch {
+	s.machine.budgetMutex.Lock()
+	defer s.machine.budgetMutex.Unlock()
+	for _, fetch := range source.ranges.fetches {
+		if fetch.nonce == nonce && !fetch.isAnswered {
+			return fetch
+		}
+	}
+	return nil
 }
 
 func (s *stream) handleRange(from *peer, message *Message) {
@@ -158,15 +171,14 @@ func (s *stream) handleRange(from *peer, message *Message) {
 		s.fetchMissing()
 		return
 	}
-	position := slices.IndexFunc(from.ranges.fetches, func(fetch *rangeFetch) bool { return fetch.nonce == message.nonce && !fetch.isAnswered })
-	if position < 0 {
+	fetch := s.findUnansweredRange(from, message.nonce)
+	if fetch == nil {
 		return
 	}
-	fetch := from.ranges.fetches[position]
 	// The records of a round that has ended are stored too, so that a slow source still makes progress.
 	isStored := s.member && s.storeRange(fetch, message.Records)
 	if fetch.round != round || !isStored {
-		if fetch.remove(); fetch.round == round {
+		if s.removeRange(fetch); fetch.round == round {
 			s.abortRound()
 		}
 		return
@@ -190,7 +202,7 @@ func (s *stream) handleRange(from *peer, message *Message) {
 		round.omitted = append(round.omitted, omitted...)
 	}
 	if fetch.unflushedCount == 0 {
-		fetch.remove()
+		s.removeRange(fetch)
 	}
 	s.fetchMissing()
 }
@@ -208,6 +220,12 @@ func (s *stream) storeRange(fetch *rangeFetch, records []Record) bool {
 		}
 		sizes[record.Track], counts[record.Track], cost = sizes[record.Track]+record.Size, counts[record.Track]+1, cost+WeighRange(1, record.Size)
 	}
+	// countRepairCost replaces the count of each write, which is that of a part with its own message.
+	backgroundCount := s.counts.backgroundCount
+	isStored := s.mergeAll(records)
+	s.counts.backgroundCount = backgroundCount
+	m.budgetMutex.Lock()
+	defer m.budgetMutex.Unlock()
 	for track, count := range counts {
 		if count > 0 {
 			m.partSizes[track] = (m.partSizes[track] + sizes[track]/count) / 2
@@ -215,10 +233,6 @@ func (s *stream) storeRange(fetch *rangeFetch, records []Record) bool {
 	}
 	m.spendRepairCredit(cost - fetch.cost)
 	fetch.cost, fetch.isAnswered, fetch.deadline = cost, true, m.now+transferTimeout
-	// countRepairCost replaces the count of each write, which is that of a part with its own message.
-	backgroundCount := m.cpu.backgroundCount
-	isStored := s.mergeAll(records)
-	m.cpu.backgroundCount = backgroundCount
 	m.countRepairCost(cost)
 	return isStored
 }
@@ -231,8 +245,10 @@ func (s *stream) onRangeRecordFlushed(round *repairRound, slot Slot) {
 	}
 	delete(round.flushing, slot)
 	if fetch.unflushedCount--; fetch.unflushedCount == 0 {
+		s.machine.budgetMutex.Lock()
 		fetch.source.ranges.throughput.add(fetch.cost)
-		fetch.remove()
+		s.machine.budgetMutex.Unlock()
+		s.removeRange(fetch)
 		s.fetchMissing()
 	}
 }

@@ -60,7 +60,12 @@ func (a *RangeAnswer) GetDeadline(now time.Time) time.Time { return now.Add(back
 func (m *Machine) SetRangeSender(sender RangeSender) { m.rangeSender = sender }
 
 // OnRangeRead reports the cost, a result of WeighRange, of the records that a RangeSender has read.
-func (m *Machine) OnRangeRead(cost int) { m.countRepairCost(cost) }
+// It may run concurrently with the calls for streams.
+func (m *Machine) OnRangeRead(cost int) {
+	m.budgetMutex.Lock()
+	defer m.budgetMutex.Unlock()
+	m.countRepairCost(cost)
+}
 
 // getRangeVersion returns the Index of a typeInventory.
 func (m *Machine) getRangeVersion() uint64 {

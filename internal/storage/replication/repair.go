@@ -262,10 +262,11 @@ func (s *stream) noteProcess(source *peer, process uint64) {
 	state.processes[source] = process
 }
 
-// fetchMissing requests the next slots as far as the windows allow, and
-// ends the round when all are flushed.
-func (s *stream) fetchMissing() {
-	round, now := s.repair.round, s.machine.now
+// requestMissing requests the next slots of round as far as the windows allow.
+func (s *stream) requestMissing(round *repairRound) {
+	s.machine.budgetMutex.Lock()
+	defer s.machine.budgetMutex.Unlock()
+	now := s.machine.now
 	if len(round.fetching) == 0 {
 		round.deadline = now + transferTimeout + round.source.RoundTrip
 	}
@@ -282,7 +283,12 @@ func (s *stream) fetchMissing() {
 		}
 		s.send(round.source, Message{kind: typeFetch, Priority: PriorityBackground, nonce: round.nonce, slots: slots})
 	}
-	if len(round.fetching)+len(round.singles)+len(round.tentative) == 0 && round.isCopied() {
+}
+
+// fetchMissing requests the next slots, and ends the round when all are flushed.
+func (s *stream) fetchMissing() {
+	round := s.repair.round
+	if s.requestMissing(round); len(round.fetching)+len(round.singles)+len(round.tentative) == 0 && round.isCopied() {
 		delete(s.repair.extensions, round.source)
 		if s.repair.round = nil; round.exhaustive {
 			s.setSynced(round.source)
@@ -303,7 +309,7 @@ func (s *stream) fetchMissing() {
 
 // getFetchSize returns the number of slots in one typeFetch: at most a second of either node's transfer rate.
 func (s *stream) getFetchSize(source *peer) int {
-	rate := min(s.machine.GetTransferRate(), cmp.Or(source.transferRate, fetchBatchSize))
+	rate := min(s.machine.GetTransferRate(), float64(cmp.Or(source.transferRate.Load(), fetchBatchSize)))
 	return min(max(int(rate), media.TrackCount), fetchBatchSize)
 }
 
@@ -376,13 +382,15 @@ func (s *stream) handleCopy(from *peer, message *Message) {
 	slot, round := message.slot, s.repair.round
 	isRequested := round != nil && round.nonce == message.nonce && round.fetching[slot]
 	if !s.member || !isRequested && (len(message.Records) == 0 || !message.Records[0].Saved) {
-		delete(from.fetches, s.id.Key(slot))
+		s.releaseFetch(from, slot)
 		return
 	}
 	if !message.hasFlag(flagForward) && len(message.Records) > 0 {
 		// The fetch has paid for one part.
 		excess := weighPart(message.Records[0].Size) - 1
+		s.machine.budgetMutex.Lock()
 		s.machine.transferCredit, from.transferCredit = s.machine.transferCredit-excess, from.transferCredit-excess
+		s.machine.budgetMutex.Unlock()
 		message.Records[0].Rank = RankBackground
 	} else if message.hasFlag(flagForward) && message.epoch == s.promised {
 		s.noteOriginHeard()
@@ -391,7 +399,7 @@ func (s *stream) handleCopy(from *peer, message *Message) {
 	s.noteFlushedCopy(from, message)
 	switch pending := s.log.pending[slot]; {
 	case !isRequested:
-		delete(from.fetches, s.id.Key(slot))
+		s.releaseFetch(from, slot)
 	case !isStored:
 		s.abortRound()
 	case pending == nil || pending.flushed:
@@ -413,10 +421,17 @@ func (s *stream) onCopyFlushed(slot Slot) {
 	}
 }
 
+// releaseFetch frees the room of slot in the transfer window of source.
+func (s *stream) releaseFetch(source *peer, slot Slot) {
+	s.machine.budgetMutex.Lock()
+	defer s.machine.budgetMutex.Unlock()
+	delete(source.fetches, s.id.Key(slot))
+}
+
 func (s *stream) finishFetch(slot Slot) {
 	round := s.repair.round
 	delete(round.fetching, slot)
-	delete(round.source.fetches, s.id.Key(slot))
+	s.releaseFetch(round.source, slot)
 	round.hasProgress, round.deadline = true, s.machine.now+transferTimeout+round.source.RoundTrip
 	s.fetchMissing()
 }

@@ -31,7 +31,7 @@ func (s *stream) listUnsearched() []*peer {
 // IsUnsearched reports whether this replica of a sealed stream has yet to copy from the node called name, which has no replica index.
 func (m *Machine) IsUnsearched(id StreamID, name string) bool {
 	s := m.streams[id]
-	return s != nil && slices.Contains(s.listUnsearched(), m.peers[name])
+	return s != nil && slices.ContainsFunc(s.listUnsearched(), func(other *peer) bool { return other.name == name })
 }
 
 // isSearching reports whether the replica's history is unknown until more nodes answer. A replica

@@ -46,6 +46,8 @@ type stream struct {
 	exclusionState
 	follower followerState
 	repair   repairState
+	// counts has the parts since the last tick.
+	counts partCounts
 
 	// overdue queues the tentative slots that need another attempt.
 	overdue []Slot
@@ -65,7 +67,7 @@ func (s *stream) send(to *peer, message Message) {
 		message.index = uint64(s.machine.GetTransferRate())
 	}
 	if message.NeedsPayload() {
-		s.machine.cpu.countPart(message.Records[0].Size, true)
+		s.counts.countPart(message.Records[0].Size, true)
 	}
 	s.machine.effects.Send(to.name, message)
 }
@@ -113,10 +115,7 @@ func (s *stream) receive(from *peer, message *Message) {
 	for index := range message.Records {
 		message.Records[index].isMarkedElsewhere = !message.hasFlag(flagUnmarked) && s.hasOtherReplicaIndex(from)
 	}
-	if message.hasTransferRate() {
-		from.transferRate = float64(message.index)
-	}
-	from.isLegacy = !message.hasFlag(flagUpgraded) && message.kind != typeRange
+	from.observeMessage(message)
 	switch message.kind {
 	case typeMarked:
 		s.handleMarked(from, message)
@@ -266,7 +265,7 @@ func (s *stream) write(record Record) bool {
 	}
 	if kind == WritePart {
 		pending.isFlushedElsewhere, pending.isDetermined = false, false
-		s.machine.countWrite(&record)
+		s.counts.countWrite(&record)
 	}
 	now := s.machine.now
 	pending.isUndetermined = false
@@ -331,9 +330,11 @@ func (s *stream) announce(pending *pendingRecord) {
 	}
 	pending.announced = true
 	if pending.attemptCount > 0 {
+		s.machine.budgetMutex.Lock()
 		for _, other := range s.peers {
 			delete(other.backlog, s.id.Key(pending.Slot))
 		}
+		s.machine.budgetMutex.Unlock()
 		s.sendBacklog()
 	}
 }
