@@ -201,14 +201,13 @@ func (v *Viewer) update(stream *viewerStream, change func(now time.Duration)) {
 		v.ladder.StartPlayout()
 	}
 	if v.events.HasPending() {
-		v.deliverEvents(now, v.buffer.FindCaptureTime(now))
+		v.deliverEvents(v.buffer.FindCaptureTime(now))
 	}
 	v.startEventRecovery()
 	next := now + idleTickInterval
 	switch {
-	case v.showEnded && v.buffer.IsEmpty() && !v.events.IsHolding(now):
-		v.deliverEvents(now, math.MaxInt64)
-		if _, hasHole := v.events.FindHole(); !hasHole {
+	case v.showEnded && v.buffer.IsEmpty():
+		if v.deliverEvents(math.MaxInt64); !v.events.HasHole() {
 			v.stop(errShowEnded)
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -20,6 +19,8 @@ const (
 	eventPageTimeout = 5 * time.Second
 	// The delay after a failure doubles from minRetryDelay to maxEventRetryDelay.
 	maxEventRetryDelay = 4 * time.Second
+	// From this failure on, every second request goes to another edge.
+	minAlternateFailureCount = 3
 	// maxEventTimeError bounds the error of an event's time on the viewer's clock.
 	maxEventTimeError = 2 * time.Second
 )
@@ -39,12 +40,14 @@ func (v *Viewer) recoverEvents(hole eventqueue.Hole, edgeURL string) {
 	defer cancel()
 	// conn carries every page until a failure, and closes with ctx.
 	var conn *httpconn.Conn
+	failureCount, isAlternate := 0, false
 	for delay, hasHole := minRetryDelay, true; hasHole && ctx.Err() == nil; {
 		var page push.EventPage
 		var err error
 		page, conn, err = v.requester.fetchEventPage(ctx, conn, edgeURL, hole)
 		status, isStatus := errors.AsType[*statusError](err)
-		isRefusal := isStatus && status.Status < http.StatusInternalServerError && status.Status != http.StatusUnauthorized
+		// An alternate may have a stale directory, or be of an earlier release.
+		isRefusal := isStatus && isEventRefusal(status.Status) && !isAlternate
 		if err != nil && !isRefusal {
 			select {
 			case <-time.After(addJitter(delay)):
@@ -54,10 +57,11 @@ func (v *Viewer) recoverEvents(hole eventqueue.Hole, edgeURL string) {
 		}
 		v.update(nil, func(now time.Duration) {
 			if err == nil {
-				v.observeEventPage(now, hole, page)
+				v.observeEventPage(hole, page)
 			} else {
 				v.events.ObserveFailure(now, hole, isRefusal)
-				edgeURL = v.selectEventEdge()
+				failureCount++
+				edgeURL, isAlternate = v.selectEventEdge(failureCount)
 			}
 			hole, hasHole = v.events.FindHole()
 			v.isRecoveringEvents = hasHole
@@ -65,28 +69,39 @@ func (v *Viewer) recoverEvents(hole eventqueue.Hole, edgeURL string) {
 	}
 }
 
-// selectEventEdge returns the URL of the edge to ask after a failure.
-func (v *Viewer) selectEventEdge() string {
-	if !v.showEnded {
-		return v.route.entryEdgeURL
-	}
-	// No stream shows any longer which edge works.
-	v.route.moveTo(v.route.takeAlternate(func(push.Edge) bool { return true }))
-	return v.route.edge.URL
+// isEventRefusal reports whether a retry of a request for events would get the same status.
+func isEventRefusal(status int) bool {
+	return status < http.StatusInternalServerError &&
+		status != http.StatusUnauthorized && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 }
 
-func (v *Viewer) observeEventPage(now time.Duration, hole eventqueue.Hole, page push.EventPage) {
+// selectEventEdge returns the URL of the edge to ask after failureCount failures, and whether another edge delivers the entries.
+func (v *Viewer) selectEventEdge(failureCount int) (edgeURL string, isAlternate bool) {
+	switch alternates := v.route.alternates; {
+	case v.showEnded:
+		// No stream shows any longer which edge works.
+		v.route.moveTo(v.route.takeAlternate(func(push.Edge) bool { return true }))
+		return v.route.edge.URL, false
+	case failureCount >= minAlternateFailureCount && failureCount%2 == 1 && len(alternates) > 0:
+		// An edge can get entries through a relay, and reach no replica.
+		return alternates[(failureCount-minAlternateFailureCount)/2%len(alternates)].URL, true
+	}
+	return v.route.entryEdgeURL, false
+}
+
+func (v *Viewer) observeEventPage(hole eventqueue.Hole, page push.EventPage) {
 	var events []queuedEvent
 	for _, past := range page.Events {
+		dueTime := v.clock.ToLocal(time.UnixMicro(past.ProgramTimeMicroseconds))
+		// A hole without an end continues into the channel's next show. Not every entry names its show.
+		if hole.To == 0 && (v.isLaterShow(past.ShowStartIndex) || dueTime > hole.FoundTime+maxEventTimeError) {
+			page.NextSequence = 0
+			break
+		}
 		event := TimedEvent{Sequence: past.Sequence, ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
-		events = append(events, newQueuedEvent(event, v.clock.ToLocal(time.UnixMicro(past.ProgramTimeMicroseconds))))
+		events = append(events, newQueuedEvent(event, dueTime))
 	}
-	// A hole without an end continues into the channel's next show, which is not this viewer's.
-	isOfNextShow := func(event queuedEvent) bool { return hole.To == 0 && event.DueTime > hole.FoundTime+maxEventTimeError }
-	if position := slices.IndexFunc(events, isOfNextShow); position >= 0 {
-		events, page.NextSequence = events[:position], 0
-	}
-	v.events.ObservePage(now, hole, events, page.NextSequence)
+	v.events.ObservePage(hole, events, page.NextSequence)
 }
 
 // fetchEventPage requests the first events of hole. It uses conn unless that is

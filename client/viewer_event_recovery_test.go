@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"cmp"
 	"encoding/json"
 	"math"
 	"net/http"
@@ -101,7 +100,7 @@ func TestRunReturnsOnceTheMissedEventsHaveExpired(t *testing.T) {
 	})
 }
 
-func TestViewerDeliversLiveEventsWhileMissedOnesAreUnavailable(t *testing.T) {
+func TestViewerKeepsTheOrderOfEventsWhileMissedOnesAreUnavailable(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		v.show.lacksPastEvents.Store(true)
 		v.play(4 * time.Second)
@@ -109,10 +108,41 @@ func TestViewerDeliversLiveEventsWhileMissedOnesAreUnavailable(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		v.show.lacksPastEvents.Store(false)
 		v.finish(10 * time.Second)
-		compareIDs := func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
-		assert.False(t, slices.IsSortedFunc(v.eventIDs, compareIDs), "live events must not wait for the missed ones")
-		assertEveryEvent(t, slices.SortedFunc(slices.Values(v.eventIDs), compareIDs), v.audio[len(v.audio)-3].Index)
+		assertEveryEvent(t, v.eventIDs, v.audio[len(v.audio)-3].Index)
 	})
+}
+
+func TestViewerGetsMissedEventsElsewhereIfItsEdgeCannotReadThem(t *testing.T) {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.lacksPastEvents.Store(true)
+			v.play(4 * time.Second)
+			v.partitionLastMile(10 * time.Second)
+			time.Sleep(5 * time.Second)
+			v.show.edges[strings.TrimPrefix(v.viewer.Status().EdgeURL, "http://")].eventsStatus.Store(int32(status))
+			v.show.lacksPastEvents.Store(false)
+			v.finish(30 * time.Second)
+			assertEveryEvent(t, v.eventIDs, v.audio[len(v.audio)-3].Index)
+		})
+	}
+}
+
+func TestViewerThatResumesInALaterShowGetsOnlyItsOwn(t *testing.T) {
+	// The viewer joins at index 47, and is offline from about index 67 to 167.
+	for _, secondShowIndex := range []uint64{75, 100, 135} {
+		testProtocols(t, func(t *testing.T, v *viewing) {
+			v.show.secondShowIndex = secondShowIndex
+			v.play(4 * time.Second)
+			v.partitionLastMile(20 * time.Second)
+			defer time.AfterFunc(time.Minute, v.stop).Stop()
+			require.NoError(t, <-v.result)
+			lastIndex := secondShowIndex - 1
+			assertEveryEvent(t, v.eventIDs, lastIndex)
+			assert.Equal(t, strconv.FormatUint(lastIndex-lastIndex%mockEventInterval, 10), v.eventIDs[len(v.eventIDs)-1])
+			assert.Less(t, v.audio[len(v.audio)-1].Index, secondShowIndex)
+			assert.Less(t, v.video[len(v.video)-1].Index, secondShowIndex)
+		})
+	}
 }
 
 func TestViewerGetsVideoAndEventsOfAShowWithoutAudioOverHLS(t *testing.T) {

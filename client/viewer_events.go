@@ -32,6 +32,9 @@ func (v *Viewer) observeEntryEvents(now time.Duration, stream *viewerStream, ent
 	v.observeEntries(now, stream, last, events)
 }
 
+// isLaterShow reports whether the show that starts at showStartIndex follows the one that the viewer has joined.
+func (v *Viewer) isLaterShow(showStartIndex uint64) bool { return showStartIndex > v.joinIndex }
+
 // observeShowEnd records that the edge of stream has no further part. The viewer may have missed the last entries.
 func (v *Viewer) observeShowEnd(now time.Duration, stream *viewerStream) {
 	if !v.showEnded {
@@ -41,8 +44,8 @@ func (v *Viewer) observeShowEnd(now time.Duration, stream *viewerStream) {
 }
 
 // deliverEvents delivers the events that were captured by playoutTime.
-func (v *Viewer) deliverEvents(now, playoutTime time.Duration) {
-	for event, found := v.events.Release(now, playoutTime); found; event, found = v.events.Release(now, playoutTime) {
+func (v *Viewer) deliverEvents(playoutTime time.Duration) {
+	for event, found := v.events.Release(playoutTime); found; event, found = v.events.Release(playoutTime) {
 		v.options.Trace.OnTimedEvent(event)
 	}
 }

@@ -44,6 +44,8 @@ type mockShow struct {
 	start time.Time
 	// keyframeInterval is in parts.
 	keyframeInterval uint64
+	// secondShowIndex, unless 0, starts another show without an entry that ends the first.
+	secondShowIndex uint64
 	// lastIndex ends the show if it is not 0.
 	lastIndex uint64
 	// topTrackIndex is a discontinuity, before which the sessions do not list v0.
@@ -69,6 +71,8 @@ type mockShow struct {
 
 // mockEdge serves a mockShow. A cut-off edge sends heartbeats but no media.
 type mockEdge struct {
+	// eventsStatus, unless 0, answers every request for events.
+	eventsStatus                   atomic.Int32
 	show                           *mockShow
 	name, region                   string
 	server                         http.Server
@@ -166,6 +170,9 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 		entry.Tracks = entry.Tracks[1:]
 	}
 	entry.IsHandoverDue = s.handoverIndexes[0] <= index && index < s.handoverIndexes[1]
+	if index >= s.secondShowIndex {
+		entry.ShowStartIndex = s.secondShowIndex
+	}
 	entry.NextEventSequence = index/mockEventInterval + 2
 	if index%mockEventInterval == 0 {
 		entry.Events = []media.Event{{Sequence: index/mockEventInterval + 1, ID: strconv.FormatUint(index, 10), Type: "bid", Time: start + mockPartDuration/2, Data: []byte("{}")}}
@@ -252,6 +259,10 @@ func (e *mockEdge) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}
 		body, _ = json.Marshal(e.buildSession())
 	case path[0] == "events":
+		if status := e.eventsStatus.Load(); status != 0 {
+			writer.WriteHeader(int(status))
+			return
+		}
 		if e.show.lacksPastEvents.Load() || e.isCutOff.Load() {
 			time.Sleep(3 * time.Second)
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -331,7 +342,7 @@ func (e *mockEdge) buildEventPage(query url.Values) (page push.EventPage) {
 				break
 			}
 			page.Events = append(page.Events, push.PastEvent{
-				Sequence: event.Sequence, Index: index, ID: event.ID, Type: event.Type, Data: event.Data,
+				Sequence: event.Sequence, Index: index, ShowStartIndex: entry.ShowStartIndex, ID: event.ID, Type: event.Type, Data: event.Data,
 				ProgramTimeMicroseconds: e.show.start.Add(event.Time).UnixMicro(), PositionNanoseconds: int64(event.Time),
 			})
 		}

@@ -196,6 +196,9 @@ func (r *hlsReader) handleResponse(request hlsRequest, response *httpconn.Respon
 	if err != nil {
 		return fmt.Errorf("read the playlist of track %s: %w", r.track, err)
 	}
+	if r.viewer.isLaterShow(playlist.ShowStartIndex) {
+		return errShowEnded
+	}
 	r.playlist = &playlist.Playlist
 	gap := r.requestParts()
 	r.viewer.update(r.stream, func(now time.Duration) {

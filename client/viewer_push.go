@@ -95,6 +95,9 @@ func (r *pushReader) handleMessage(message push.Message) error {
 			viewer.observeState(now, stream, message)
 		})
 	case push.Entry:
+		if viewer.isLaterShow(message.ShowStartIndex) {
+			return errShowEnded
+		}
 		r.entry = message.IndexEntry
 		viewer.update(stream, r.handleEntry)
 	case push.Init:

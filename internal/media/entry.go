@@ -45,6 +45,9 @@ type IndexEntry struct {
 	Session uint64
 	// IsHandoverDue is true if the origin will soon pass the channel to another node, which pauses the media.
 	IsHandoverDue bool
+	// ShowStartIndex is the index of the first entry of the show. It is 0 if the show
+	// may have started in an earlier generation, or has had an origin of an earlier release.
+	ShowStartIndex uint64
 }
 
 // TrackEntry describes one track of an IndexEntry. The time range is always

@@ -14,10 +14,11 @@ const (
 	// fieldEvent occurs once for each of Events, in order, or not at all.
 	fieldEvent = 2
 	// fieldTrack occurs for each track that has a field other than its default.
-	fieldTrack         = 3
-	fieldIsShed        = 4
-	fieldSession       = 5
-	fieldIsHandoverDue = 6
+	fieldTrack          = 3
+	fieldIsShed         = 4
+	fieldSession        = 5
+	fieldIsHandoverDue  = 6
+	fieldShowStartIndex = 7
 
 	fieldEventSequence = 1
 	fieldEventPriority = 2
@@ -36,6 +37,7 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 	buffer = wire.AppendUintField(buffer, fieldNextEventSequence, e.NextEventSequence)
 	buffer = wire.AppendBoolField(buffer, fieldIsShed, e.IsShed)
 	buffer = wire.AppendBoolField(wire.AppendUintField(buffer, fieldSession, e.Session), fieldIsHandoverDue, e.IsHandoverDue)
+	buffer = wire.AppendUintField(buffer, fieldShowStartIndex, e.ShowStartIndex)
 	var scratch [32]byte
 	eventsStart, hasEventFields := len(buffer), false
 	for _, event := range e.Events {
@@ -72,6 +74,8 @@ func (e *IndexEntry) DecodeExtension(extension []byte) error {
 			e.Session = field.Uint
 		case field.Number == fieldIsHandoverDue:
 			e.IsHandoverDue = field.Uint != 0
+		case field.Number == fieldShowStartIndex:
+			e.ShowStartIndex = field.Uint
 		case field.Number == fieldEvent && len(events) > 0:
 			events[0].readExtension(&reader, field.Bytes)
 			events = events[1:]

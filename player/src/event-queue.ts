@@ -5,8 +5,6 @@ import type { TimedEvent } from "./protocol.js";
 export const MAX_EVENT_AGE = 300_000;
 /** Longer than any playlist lists an event, and shorter than an ID is reserved. */
 const ID_MEMORY = 60_000;
-/** How long the events after a hole wait for the next page of its events. */
-const MAX_HOLD = 6000;
 /** An event that precedes its predecessor by more shows that program time has stepped back. */
 const MAX_TIME_INVERSION = 10_000;
 /** How long after its first capture an edge may still lack a show. */
@@ -42,9 +40,8 @@ export class EventQueue {
   #newest: EntryPosition | undefined;
   /** True from observeEnd until the next entry. */
   #isInterrupted = false;
-  /** In ascending order. The events after the first one are held until holdTime. */
+  /** In ascending order. The events after the first one wait until it is filled or given up. */
   #holes: Hole[] = [];
-  #holdTime = 0;
   /** The program time of each recent event, by ID, in order of arrival. */
   readonly #programTimes = new Map<string, number>();
 
@@ -81,19 +78,14 @@ export class EventQueue {
   #advance(now: number, sequence: number): void {
     const since = this.#nextSequence === 0 ? this.#since : 0;
     const from = since ? 1 : this.#nextSequence;
-    if (from > 0 && from < sequence) this.#addHole({ from, to: sequence, since, foundTime: now });
+    if (from > 0 && from < sequence) this.#holes.push({ from, to: sequence, since, foundTime: now });
     this.#nextSequence = Math.max(this.#nextSequence, sequence);
-  }
-
-  #addHole(hole: Hole): void {
-    this.#holes.push(hole);
-    this.#holdTime = hole.foundTime + MAX_HOLD;
   }
 
   /** Records that an edge has no further entry. The player may have missed the last ones of the show. */
   observeEnd(now: number): void {
     if (!this.#isInterrupted && !this.#newest?.endsShow && this.#nextSequence > 0)
-      this.#addHole({ from: this.#nextSequence, to: 0, since: 0, foundTime: now });
+      this.#holes.push({ from: this.#nextSequence, to: 0, since: 0, foundTime: now });
     this.#isInterrupted = true;
   }
 
@@ -103,7 +95,7 @@ export class EventQueue {
   }
 
   /** Takes the response for requested, a result of findHole. nextSequence is 0 on the last page. */
-  observePage(now: number, requested: Hole, events: TimedEvent[], nextSequence: number): void {
+  observePage(requested: Hole, events: TimedEvent[], nextSequence: number): void {
     if (this.#holes[0] !== requested) return; // An entry has replaced the hole.
     const to = requested.to || Infinity;
     let { from } = requested;
@@ -114,7 +106,6 @@ export class EventQueue {
     }
     from = Math.max(from, nextSequence);
     if (requested.to === 0) this.#nextSequence = from;
-    this.#holdTime = now + MAX_HOLD;
     if (nextSequence <= requested.from || from >= to) this.#holes.shift();
     else this.#holes[0] = { ...requested, from };
   }
@@ -146,15 +137,10 @@ export class EventQueue {
     }
   }
 
-  /** Reports whether the events after the first hole still wait for it. */
-  isHolding(now: number): boolean {
-    return this.#holes.length > 0 && now < this.#holdTime;
-  }
-
   /** Removes and yields the events that playout has reached at programTime. */
-  *release(now: number, programTime: number): Generator<TimedEvent> {
+  *release(programTime: number): Generator<TimedEvent> {
     for (let next = this.#pending[0]; next && next.dueTime <= programTime; next = this.#pending[0]) {
-      if (this.isHolding(now) && next.event.sequence >= (this.#holes[0]?.from ?? Infinity)) return;
+      if (next.event.sequence >= (this.#holes[0]?.from ?? Infinity)) return;
       this.#pending.shift();
       yield next.event;
     }

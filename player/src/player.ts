@@ -21,6 +21,8 @@ const TICK_INTERVAL = 25;
 const PROGRESS_INTERVAL = 250;
 /** A rejoin waits this long if the previous viewing lasted less, so a permanent error cannot cause a busy loop. */
 const MIN_REJOIN_INTERVAL = 1000;
+/** How long the state `offline` waits for the missed events of the show that has ended. */
+const LAST_EVENTS_TIMEOUT = 6000;
 
 export interface PlayerOptions {
   /** Base URLs of edge nodes, such as "https://edge.example". The player joins at the first one that answers. */
@@ -252,7 +254,8 @@ export class Player {
     signal.throwIfAborted();
     this.#events.observeEnd(performance.now());
     await sleep(this.#playout?.bufferLength ?? 0);
-    while (this.#events.isHolding(performance.now()) && !signal.aborted) await sleep(TICK_INTERVAL);
+    const deadline = performance.now() + LAST_EVENTS_TIMEOUT;
+    while (this.#events.findHole() && performance.now() < deadline && !signal.aborted) await sleep(TICK_INTERVAL);
     if (!signal.aborted) this.#emitEvents(Infinity);
   }
 
@@ -310,7 +313,7 @@ export class Player {
 
   #emitEvents(programTime: number): void {
     const events = this.#events;
-    for (const event of events.release(performance.now(), programTime)) {
+    for (const event of events.release(programTime)) {
       this.#emit("timedevent", event);
       if (events !== this.#events) return; // A listener has loaded another channel.
     }
@@ -327,9 +330,12 @@ export class Player {
     );
     const edgeUrl = status.state === "offline" ? this.#joinEdgeUrl : this.#viewer?.entryEdgeUrl;
     if (now >= (this.#viewer?.router.resetEndTime ?? 0)) {
-      if (source && edgeUrl) this.#recovery.update(this.#events, (query) => fetchEventPage(source, edgeUrl, query));
-      if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
       const router = this.#viewer?.router;
+      if (source && edgeUrl)
+        this.#recovery.update(this.#events, edgeUrl, router?.alternates ?? [], (url, query) =>
+          fetchEventPage(source, url, query),
+        );
+      if (this.#playout?.hasStarted && !this.#element.paused) this.#reporter?.update(now, status);
       if (source && router && status.state === "playing")
         this.#siteReturn?.update(now, source, router.edge, (edge) => router.moveTo(edge));
     }

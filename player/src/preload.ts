@@ -65,7 +65,7 @@ export class Preload {
     if (this.#isTaken) return;
     this.#viewing?.viewer.update(now);
     // Like a join, the viewer gets the events of the media that it can still play.
-    Array.from(this.events.release(now, this.source.clock.measureAge(now, MAX_DELAY)));
+    Array.from(this.events.release(this.source.clock.measureAge(now, MAX_DELAY)));
   }
 
   /** Ends the preloading. Resolves with the viewing, unless the channel must be joined anew. */

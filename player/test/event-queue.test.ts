@@ -46,11 +46,11 @@ for (const vector of vectors) {
           requested = hole ?? requested;
           check(hole ? { from: hole.from, to: hole.to, since: hole.since } : null, step.hole);
         },
-        page: () => queue.observePage(at, requested, events, next),
+        page: () => queue.observePage(requested, events, next),
         failure: () => queue.observeFailure(at, requested, step.refusal ?? false),
         release: () =>
           check(
-            Array.from(queue.release(at, playout), ({ id }) => id),
+            Array.from(queue.release(playout), ({ id }) => id),
             step.ids,
           ),
       };

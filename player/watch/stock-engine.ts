@@ -8,7 +8,7 @@ import { addJitter } from "../src/failover.js";
 import { controlHls, HLS_CONFIG } from "../src/hls-controller.js";
 import { HEADER_HOLD, parsePlaylist } from "../src/hls-reader.js";
 import { Poster } from "../src/poster.js";
-import { formatChannelUrl, type Session } from "../src/protocol.js";
+import { type Edge, formatChannelUrl, type Session } from "../src/protocol.js";
 import {
   type ChannelSource,
   explainJoinError,
@@ -132,8 +132,7 @@ async function watchPlayer(
     // hls.js keeps seeking to the live point while it has nothing to play.
     const hasPlayed = video.currentTime !== position && !video.seeking;
     if (hasPlayed || (video.paused && hasStarted)) [position, progressTime] = [video.currentTime, performance.now()];
-    for (const event of events.release(performance.now(), video.ended ? Infinity : (status.programTime ?? 0)))
-      display.showEvent(event);
+    for (const event of events.release(video.ended ? Infinity : (status.programTime ?? 0))) display.showEvent(event);
     if (
       hasFailed ||
       video.error ||
@@ -163,13 +162,14 @@ async function playChannel(
 ): Promise<never> {
   const { signal } = source;
   let eventEdgeUrl = edges.pageUrl;
+  let alternates: Edge[] = [];
   const showState = (state: Status["state"]) => signal.aborted || display.showStatus({ state, rung: "hold" });
   const handleWaiting = (reason: "offline" | "refused", edgeUrl: string) => {
     showState(reason);
     if (signal.aborted || reason !== "offline") return;
     eventEdgeUrl = edgeUrl;
     events.observeEnd(performance.now());
-    for (const event of events.release(performance.now(), Infinity)) display.showEvent(event);
+    for (const event of events.release(Infinity)) display.showEvent(event);
   };
   const handlePlaylist = (text: string) => {
     const { parts, events: listed, nextSequence, ended } = parsePlaylist(text);
@@ -178,15 +178,16 @@ async function playChannel(
   };
   const recovery = new EventRecovery();
   const timer = setInterval(
-    () => recovery.update(events, (query) => fetchEventPage(source, eventEdgeUrl, query)),
+    () => recovery.update(events, eventEdgeUrl, alternates, (edgeUrl, query) => fetchEventPage(source, edgeUrl, query)),
     STATUS_INTERVAL,
   );
   signal.addEventListener("abort", () => clearInterval(timer));
   for (;;) {
     const session = await joinChannel(source, [...new Set([edges.pageUrl, ...edges.otherUrls])], "", events, handleWaiting);
-    const { edge, alternates } = session;
+    const { edge } = session;
     signal.throwIfAborted();
-    [edges.otherUrls, eventEdgeUrl] = [[edge, ...(alternates ?? [])].map(({ url }) => url), edge.url];
+    alternates = session.alternates ?? [];
+    [edges.otherUrls, eventEdgeUrl] = [[edge, ...alternates].map(({ url }) => url), edge.url];
     const playlistUrl = `${formatChannelUrl(edge.url, source.channel, source.token)}index.m3u8`;
     const player = startPlayer(display.video, playlistUrl, handlePlaylist);
     const viewing = new AbortController();

@@ -17,8 +17,8 @@ type Playlist struct {
 	// Parts have consecutive indexes. There is at least one.
 	Parts  []Part
 	Events []Event
-	// NextEventSequence is that of the last entry, or 0.
-	NextEventSequence uint64
+	// NextEventSequence and ShowStartIndex are those of the last entry, or 0.
+	NextEventSequence, ShowStartIndex uint64
 	// Ended is true if the playlist has EXT-X-ENDLIST.
 	Ended bool
 }
@@ -69,6 +69,8 @@ func (p *Playlist) Parse(text []byte) error {
 			err = p.addEvent(value)
 		case hls.NextEventSequenceComment:
 			p.NextEventSequence, err = strconv.ParseUint(string(value), 10, 64)
+		case hls.ShowStartComment:
+			p.ShowStartIndex, err = strconv.ParseUint(string(value), 10, 64)
 		case "#EXT-X-ENDLIST":
 			p.Ended = true
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	Tail []*media.IndexRecord
 	// ContinuesShow is true if the generation's first entry may belong to a show of the previous generation.
 	ContinuesShow bool
+	// HasEarlierShowEnded, if set, reports whether session certainly starts a new show with the generation's first entry.
+	HasEarlierShowEnded func(session uint64) bool
 	// ReconnectWindow is how long a show holds for a silent host.
 	ReconnectWindow time.Duration
 	// TimelineOffset is added to the start of a timeline without a Tail. Only tests set it.
@@ -79,6 +81,8 @@ type Cutter struct {
 	nextEventSequence uint64
 	// showStartedAt is zero if the latest show started before the tail.
 	showStartedAt time.Time
+	// isBetweenShows is true if the latest entry, as it is saved, ends a show.
+	isBetweenShows bool
 	// continuedAt is the capture time of the generation's first entry, if that may continue a show.
 	continuedAt time.Time
 	// session is nil until a host connects or the tail names one.

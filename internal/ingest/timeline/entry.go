@@ -89,6 +89,7 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 		c.earlierChunksEnd = 0
 		c.scheduleCarrier(now)
 	}
+	entry.ShowStartIndex = c.findShowStartIndex(entry.Index)
 	c.updateShowStart(entry)
 	c.attachEvents(entry)
 	if c.options.GetAccessVersion != nil {
@@ -99,6 +100,19 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 		lowest := tracks[len(tracks)-1].Track
 		entry.IsShed = lowest.IsVideo() && c.options.CountLiveRenditions() <= lowest.Rendition()
 	}
+}
+
+// findShowStartIndex returns that field of the next entry, which has index.
+func (c *Cutter) findShowStartIndex(index uint64) uint64 {
+	switch {
+	case c.isBetweenShows:
+		return index
+	case c.last != nil:
+		return c.last.ShowStartIndex
+	case c.resumedAt.IsZero() && c.options.HasEarlierShowEnded != nil && c.options.HasEarlierShowEnded(c.session.id):
+		return index
+	}
+	return 0
 }
 
 // findCaptureTime follows the host's capture clock, and moves backward only with a new offset or discontinuity number.

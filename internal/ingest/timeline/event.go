@@ -59,7 +59,7 @@ func (c *Cutter) PrecedesGeneration(addedAt time.Time) bool {
 
 // updateShowStart takes the entry after c.last. It also continues the event sequence of an entry that an earlier origin wrote.
 func (c *Cutter) updateShowStart(entry *media.IndexEntry) {
-	c.nextEventSequence = max(c.nextEventSequence, entry.NextEventSequence)
+	c.nextEventSequence, c.isBetweenShows = max(c.nextEventSequence, entry.NextEventSequence), entry.EndOfShow
 	switch {
 	case c.last != nil && c.last.EndOfShow:
 		c.showStartedAt = slices.MaxFunc([]time.Time{entry.CaptureTime, findWriteTime(c.last)}, time.Time.Compare)

@@ -58,6 +58,11 @@ func (s *simulation) checkEntries() {
 		}
 		previous := &s.records[position-1].Entry
 		s.failUnless(entry.Index == previous.Index+1 && entry.Start == previous.End(), entry, "entry does not continue the previous one")
+		if previous.EndOfShow {
+			s.failUnless(entry.ShowStartIndex == entry.Index, entry, "entry after the end of a show does not start the next")
+		} else {
+			s.failUnless(entry.ShowStartIndex == previous.ShowStartIndex, entry, "start of the show changes within it")
+		}
 		isSameSequence := entry.DiscontinuitySequence == previous.DiscontinuitySequence
 		s.failUnless(entry.CaptureTime.After(previous.CaptureTime) || !isSameSequence, entry, "capture time does not increase")
 		if entry.PartInSegment == 0 {

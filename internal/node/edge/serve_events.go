@@ -86,7 +86,7 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 		for _, event := range entry.Events {
 			if media.GenerationOf(entry.Index) >= getOldestGeneration(record) && e.eventRange.fromSequence <= event.Sequence && event.Sequence < e.eventRange.toSequence {
 				page.Events = append(page.Events, push.PastEvent{
-					Sequence: event.Sequence, Index: entry.Index, ID: event.ID, Type: event.Type, Data: event.Data,
+					Sequence: event.Sequence, Index: entry.Index, ShowStartIndex: entry.ShowStartIndex, ID: event.ID, Type: event.Type, Data: event.Data,
 					ProgramTimeMicroseconds: entry.CaptureTime.Add(event.Time - entry.Start).UnixMicro(), PositionNanoseconds: int64(event.Time),
 				})
 			}

@@ -77,7 +77,8 @@ func newShow(service *Service, log *inheritedLog, recordRefreshed <-chan struct{
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: log, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
-		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
+		HasEarlierShowEnded: s.hasEarlierShowEnded,
+		GetAccessVersion:    s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
 		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)
@@ -93,6 +94,13 @@ func (s *show) setLastSaved(entry *media.IndexEntry) {
 	if s.lastSaved = entry; startsGeneration(entry) {
 		s.generationStartedAt = getCutTime(entry)
 	}
+}
+
+// hasEarlierShowEnded reports whether session certainly continues no show of an earlier generation.
+func (s *show) hasEarlierShowEnded(session uint64) bool {
+	record := s.service.env.Directory.GetChannelRecord(s.origin.Channel())
+	_, hasNotification := s.service.outbox.FindLatest(s.origin.Channel())
+	return session != record.PreviousSession && (len(record.EarlierSets) == 0 || hasNotification && s.findState() == StateEnded)
 }
 
 func getCutTime(entry *media.IndexEntry) time.Time {

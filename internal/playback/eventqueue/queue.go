@@ -13,9 +13,6 @@ import (
 const (
 	// idMemory is longer than any playlist lists an event, and shorter than an ID is reserved.
 	idMemory = time.Minute
-	// maxHold is how long the events after a hole wait for the next page of
-	// its events. It covers an edge's failure after 3 s, and a slow read at another.
-	maxHold = 6 * time.Second
 	// maxTimeInversion exceeds the time for which a request can wait for its origin.
 	// An event that precedes its predecessor by more shows that program time has stepped back.
 	maxTimeInversion = 10 * time.Second
@@ -61,9 +58,8 @@ type Queue[Value any] struct {
 	newest Position
 	// isInterrupted is true from ObserveEnd until the next entry.
 	isInterrupted bool
-	// holes are in ascending order. The events after the first one are held until holdTime.
-	holes    []Hole
-	holdTime time.Duration
+	// holes are in ascending order. The events after the first one wait until it is filled or given up.
+	holes []Hole
 	// dueTimes has the DueTime of each recent event, by ID.
 	dueTimes map[string]time.Duration
 	prunedAt time.Duration
@@ -110,7 +106,7 @@ func (q *Queue[Value]) advance(now time.Duration, sequence uint64) {
 		hole.From, hole.Since = 1, q.since
 	}
 	if hole.From > 0 && hole.From < hole.To {
-		q.holes, q.holdTime = append(q.holes, hole), now+maxHold
+		q.holes = append(q.holes, hole)
 	}
 	q.nextSequence = max(q.nextSequence, sequence)
 }
@@ -118,7 +114,7 @@ func (q *Queue[Value]) advance(now time.Duration, sequence uint64) {
 // ObserveEnd records that an edge has no further entry. The player may have missed the last ones of the show.
 func (q *Queue[Value]) ObserveEnd(now time.Duration) {
 	if !q.isInterrupted && !q.newest.EndsShow && q.nextSequence > 0 {
-		q.holes, q.holdTime = append(q.holes, Hole{From: q.nextSequence, FoundTime: now}), now+maxHold
+		q.holes = append(q.holes, Hole{From: q.nextSequence, FoundTime: now})
 	}
 	q.isInterrupted = true
 }
@@ -132,7 +128,7 @@ func (q *Queue[Value]) FindHole() (hole Hole, found bool) {
 }
 
 // ObservePage takes the response for requested, a result of FindHole. nextSequence is 0 on the last page.
-func (q *Queue[Value]) ObservePage(now time.Duration, requested Hole, events []Event[Value], nextSequence uint64) {
+func (q *Queue[Value]) ObservePage(requested Hole, events []Event[Value], nextSequence uint64) {
 	if len(q.holes) == 0 || q.holes[0] != requested {
 		return // An entry has replaced the hole.
 	}
@@ -147,7 +143,7 @@ func (q *Queue[Value]) ObservePage(now time.Duration, requested Hole, events []E
 	if hole.To == 0 {
 		q.nextSequence = hole.From
 	}
-	if q.holdTime = now + maxHold; nextSequence <= requested.From || hole.To > 0 && hole.From >= hole.To {
+	if nextSequence <= requested.From || hole.To > 0 && hole.From >= hole.To {
 		q.holes = q.holes[1:]
 	}
 }
@@ -183,15 +179,15 @@ func (q *Queue[Value]) insert(event Event[Value]) {
 	}
 }
 
-// IsHolding reports whether the events after the first hole still wait for it.
-func (q *Queue[Value]) IsHolding(now time.Duration) bool { return len(q.holes) > 0 && now < q.holdTime }
+// HasHole reports whether any missed event may still arrive.
+func (q *Queue[Value]) HasHole() bool { return len(q.holes) > 0 }
 
 // HasPending reports whether any event awaits its release.
 func (q *Queue[Value]) HasPending() bool { return len(q.pending) > 0 }
 
 // Release removes and returns the next event, if playout has reached it at playoutTime.
-func (q *Queue[Value]) Release(now, playoutTime time.Duration) (value Value, found bool) {
-	if len(q.pending) == 0 || q.pending[0].DueTime > playoutTime || q.IsHolding(now) && q.pending[0].Sequence >= q.holes[0].From {
+func (q *Queue[Value]) Release(playoutTime time.Duration) (value Value, found bool) {
+	if len(q.pending) == 0 || q.pending[0].DueTime > playoutTime || q.HasHole() && q.pending[0].Sequence >= q.holes[0].From {
 		return value, false
 	}
 	value, q.pending = q.pending[0].Value, q.pending[1:]

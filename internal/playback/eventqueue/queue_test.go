@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -37,9 +36,9 @@ type vectorHole struct {
 	Since    int64
 }
 
-func releaseAll[Value any](queue *Queue[Value], now, playoutTime time.Duration) []Value {
+func releaseAll[Value any](queue *Queue[Value], playoutTime time.Duration) []Value {
 	values := []Value{}
-	for value, found := queue.Release(now, playoutTime); found; value, found = queue.Release(now, playoutTime) {
+	for value, found := queue.Release(playoutTime); found; value, found = queue.Release(playoutTime) {
 		values = append(values, value)
 	}
 	return values
@@ -68,11 +67,11 @@ func runVector(t *testing.T, steps []vectorStep) {
 			}
 			require.Equal(t, step.Hole, actual, "step %d", position)
 		case "page":
-			queue.ObservePage(now, requested, events, step.Next)
+			queue.ObservePage(requested, events, step.Next)
 		case "failure":
 			queue.ObserveFailure(now, requested, step.Refusal)
 		case "release":
-			require.Equal(t, step.IDs, releaseAll(&queue, now, step.Playout*time.Millisecond), "step %d", position)
+			require.Equal(t, step.IDs, releaseAll(&queue, step.Playout*time.Millisecond), "step %d", position)
 		default:
 			t.Fatalf("unknown step %q", step.Do)
 		}
@@ -107,7 +106,7 @@ func TestEveryEventIsReleasedOnceInOrderOfSequence(t *testing.T) {
 					next = event.Sequence
 				}
 			}
-			queue.ObservePage(0, hole, page, next)
+			queue.ObservePage(hole, page, next)
 		}
 		queue.ObserveEntries(0, Position{CaptureTime: time.Unix(1, 0), NextSequence: 1}, nil)
 		for index := range uint64(rapid.IntRange(1, 40).Draw(t, "entry count")) {
@@ -129,25 +128,23 @@ func TestEveryEventIsReleasedOnceInOrderOfSequence(t *testing.T) {
 			if isRequesting && rapid.Bool().Draw(t, "is answered") {
 				answerRequest(requested)
 			}
-			released = append(released, releaseAll(&queue, 0, time.Duration(index)*200*time.Millisecond)...)
+			released = append(released, releaseAll(&queue, time.Duration(index)*200*time.Millisecond)...)
 		}
 		queue.ObserveEntries(0, Position{Index: 100, CaptureTime: time.Unix(100, 0), NextSequence: nextSequence}, nil)
 		for hole, found := queue.FindHole(); found; hole, found = queue.FindHole() {
 			answerRequest(hole)
 		}
-		require.Equal(t, expected, append(released, releaseAll(&queue, 0, math.MaxInt64)...))
+		require.Equal(t, expected, append(released, releaseAll(&queue, math.MaxInt64)...))
 	})
 }
 
 func TestEventsKeepTheirOrderWhileMissedOnesAreUnavailable(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-36", func(t *testing.T) {
-		var queue Queue[uint64]
-		start, now := time.Unix(1, 0), 10*time.Second
-		queue.ObserveEntries(0, Position{Index: 1, CaptureTime: start, NextSequence: 1}, nil)
-		queue.ObserveEntries(0, Position{Index: 9, CaptureTime: start.Add(2 * time.Second), NextSequence: 3}, []Event[uint64]{{Sequence: 2, ID: "second", Value: 2}})
-		released := releaseAll(&queue, now, now)
-		hole, _ := queue.FindHole()
-		queue.ObservePage(now, hole, []Event[uint64]{{Sequence: 1, ID: "first", Value: 1}}, 0)
-		require.Equal(t, []uint64{1, 2}, append(released, releaseAll(&queue, now, now)...))
-	})
+	var queue Queue[uint64]
+	start, now := time.Unix(1, 0), 10*time.Second
+	queue.ObserveEntries(0, Position{Index: 1, CaptureTime: start, NextSequence: 1}, nil)
+	queue.ObserveEntries(0, Position{Index: 9, CaptureTime: start.Add(2 * time.Second), NextSequence: 3}, []Event[uint64]{{Sequence: 2, ID: "second", Value: 2}})
+	released := releaseAll(&queue, now)
+	hole, _ := queue.FindHole()
+	queue.ObservePage(hole, []Event[uint64]{{Sequence: 1, ID: "first", Value: 1}}, 0)
+	require.Equal(t, []uint64{1, 2}, append(released, releaseAll(&queue, now)...))
 }

@@ -22,6 +22,8 @@ const (
 	MinPlaylistDuration = 3 * TargetDuration
 	// NextEventSequenceComment starts the line with the NextEventSequence of a playlist's last entry. Stock players ignore it (§4.1).
 	NextEventSequenceComment = "#LIVEDGE-NEXT-EVENT-SEQUENCE"
+	// ShowStartComment starts the line with the ShowStartIndex of that entry.
+	ShowStartComment = "#LIVEDGE-SHOW-START"
 	// partWindow is how far from the end of a playlist parts stay listed (§6.2.2).
 	partWindow = 3 * TargetDuration
 
@@ -160,6 +162,9 @@ func appendMediaPlaylist(text []byte, track media.Track, window []*media.IndexEn
 	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", ToSequenceNumber(window[0].Segment), toDiscontinuitySequence(window[0]))
 	if last.NextEventSequence > 0 {
 		text = append(strconv.AppendUint(append(text, NextEventSequenceComment+":"...), last.NextEventSequence, 10), '\n')
+	}
+	if last.ShowStartIndex > 0 {
+		text = append(strconv.AppendUint(append(text, ShowStartComment+":"...), last.ShowStartIndex, 10), '\n')
 	}
 	for start := 0; start < len(window); {
 		end := start + 1

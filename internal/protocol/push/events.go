@@ -27,6 +27,8 @@ type PastEvent struct {
 	Index    uint64 `json:"index"`
 	ID       string `json:"id"`
 	Type     string `json:"type"`
+	// ShowStartIndex is that of the entry.
+	ShowStartIndex uint64 `json:"show_start_index,omitempty"`
 	// ProgramTimeMicroseconds is cluster time, and PositionNanoseconds is on the timeline.
 	ProgramTimeMicroseconds int64 `json:"program_time_us"`
 	PositionNanoseconds     int64 `json:"position_ns"`
@@ -49,6 +51,9 @@ func readEntry(reader *wire.Reader) Entry {
 		if track.FrameCount = int(reader.ReadUvarint() & math.MaxInt32); track.FrameCount > 0 {
 			track.FirstFrame = reader.ReadUvarint()
 		}
+	}
+	if reader.Len() > 0 {
+		entry.ShowStartIndex = reader.ReadUvarint()
 	}
 	if eventCount := uint64(len(entry.Events)); entry.NextEventSequence > eventCount {
 		for position := range eventCount {

@@ -16,6 +16,7 @@ func TestEventSequencesOfAnEntryRoundTrip(t *testing.T) {
 		eventCount := rapid.Uint64Range(0, 300).Draw(t, "event count")
 		entry := &media.IndexEntry{NextEventSequence: rapid.OneOf(rapid.Just(uint64(0)), rapid.Uint64Range(eventCount+1, maxIndex)).Draw(t, "next sequence")}
 		entry.IsHandoverDue, entry.Session = rapid.Bool().Draw(t, "handover"), indexes.Draw(t, "session")
+		entry.ShowStartIndex = indexes.Draw(t, "show start")
 		for position := range eventCount {
 			entry.Events = append(entry.Events, media.Event{Data: []byte("0")})
 			if entry.NextEventSequence > 0 {
@@ -27,6 +28,7 @@ func TestEventSequencesOfAnEntryRoundTrip(t *testing.T) {
 		require.Equal(t, entry.Events, message.(Entry).Events)
 		require.Equal(t, entry.IsHandoverDue, message.(Entry).IsHandoverDue)
 		require.Equal(t, entry.Session, message.(Entry).Session)
+		require.Equal(t, entry.ShowStartIndex, message.(Entry).ShowStartIndex)
 		require.Equal(t, entry.NextEventSequence, message.(Entry).NextEventSequence)
 	})
 }

@@ -210,6 +210,9 @@ func (e Entry) AppendTo(buffer []byte) []byte {
 			body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(track.FrameCount)), track.FirstFrame)
 		}
 	}
+	if e.ShowStartIndex > 0 {
+		body = binary.AppendUvarint(body, e.ShowStartIndex)
+	}
 	return appendFrame(buffer, TypeEntry, body)
 }
 
