@@ -23,21 +23,42 @@ func isSourceRole(role cluster.Role) bool {
 	return role == cluster.RoleRegistry || role == cluster.RoleRegional
 }
 
+// follower is a member that this node may have to dial.
+type follower struct {
+	name string
+	// preferredSources are the names of the sources that it tries before this node.
+	preferredSources []string
+}
+
+// listFollowers returns the members that have the node called source among their first dialingSourceCount sources.
+func listFollowers(members *cluster.Members, source string) (followers []follower) {
+	for _, node := range members.Nodes {
+		var names []string
+		for candidate := range iterateSources(members, node) {
+			if candidate.Name == source {
+				followers = append(followers, follower{node.Name, names})
+				break
+			} else if names = append(names, candidate.Name); len(names) == dialingSourceCount {
+				break
+			}
+		}
+	}
+	return followers
+}
+
 // dialFollowers dials each member whose first source that is not silent is this node, and that has
 // no link to it. A member that has missed the moves of its peers has no address to dial.
 func (s *Service) dialFollowers() {
-	members, links := s.env.Directory.Members(), map[string]transport.PeerStatus{}
+	if members := s.env.Directory.Members(); members != s.followedMembers {
+		s.followedMembers, s.followers = members, listFollowers(members, s.env.Self.Name)
+	}
+	links := map[string]transport.PeerStatus{}
 	for _, peer := range s.env.Transport.Peers() {
 		links[peer.Name] = peer
 	}
-	for _, follower := range members.Nodes {
-		if links[follower.Name].Alive {
-			continue
-		}
-		sources := selectSources(members, follower)
-		index := slices.IndexFunc(sources, func(source cluster.Node) bool { return !links[source.Name].Silent })
-		if index >= 0 && index < dialingSourceCount && sources[index].Name == s.env.Self.Name {
-			s.env.Transport.Peer(follower.Name)
+	for _, member := range s.followers {
+		if !links[member.name].Alive && !slices.ContainsFunc(member.preferredSources, func(name string) bool { return !links[name].Silent }) {
+			s.env.Transport.Peer(member.name)
 		}
 	}
 }

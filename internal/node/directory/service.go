@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,9 @@ type Service struct {
 	// refusal is the answer of a source that does not know this node, unless another has answered since.
 	refusal atomic.Pointer[transport.RemoteError]
 	file    *savedCopy
+	// followers is the result of listFollowers for followedMembers. Only dialFollowers uses them.
+	followers       []follower
+	followedMembers *cluster.Members
 }
 
 // New loads the node's saved copy. On a registry node, checkRegistry
@@ -210,7 +214,7 @@ func (s *Service) followSources(ctx context.Context) {
 
 func (s *Service) listSources() []cluster.Node {
 	members, self := s.env.Directory.Members(), s.env.Self
-	sources := selectSources(members, self)
+	sources := slices.Collect(iterateSources(members, self))
 	if self.Role == cluster.RoleEdge && !s.env.Directory.IsCurrent() {
 		// Every regional node that the edge knows may have been replaced.
 		sources = append(sources, members.ByDistance(cluster.RoleRegistry, self.Region, self.Name)...)
@@ -218,16 +222,21 @@ func (s *Service) listSources() []cluster.Node {
 	return sources
 }
 
-// selectSources returns one regional node of each region, nearest to follower first. Nodes
+// iterateSources yields one regional node of each region, nearest to node first. Nodes
 // other than edges try every registry member before those.
-func selectSources(members *cluster.Members, follower cluster.Node) (sources []cluster.Node) {
-	if follower.Role != cluster.RoleEdge {
-		sources = slices.DeleteFunc(members.ByDistance(cluster.RoleRegistry, follower.Region, follower.Name), func(node cluster.Node) bool { return node.Name == follower.Name })
-	}
-	for _, region := range members.RegionsByDistance(follower.Region) {
-		if ranked := cluster.RankNodes(follower.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != follower.Name {
-			sources = append(sources, ranked[0])
+func iterateSources(members *cluster.Members, node cluster.Node) iter.Seq[cluster.Node] {
+	return func(yield func(cluster.Node) bool) {
+		if node.Role != cluster.RoleEdge {
+			for _, source := range members.ByDistance(cluster.RoleRegistry, node.Region, node.Name) {
+				if source.Name != node.Name && !yield(source) {
+					return
+				}
+			}
+		}
+		for _, region := range members.RegionsByDistance(node.Region) {
+			if ranked := cluster.RankNodes(node.Name, members.InRegion(cluster.RoleRegional, region)); len(ranked) > 0 && ranked[0].Name != node.Name && !yield(ranked[0]) {
+				return
+			}
 		}
 	}
-	return sources
 }
