@@ -27,6 +27,9 @@ const (
 	methodGetOffer = "edge.get_offer"
 	offerTimeout   = time.Second
 
+	// idleMachineInterval separates the readings of /proc/stat on a node without viewers. One costs more than all else in a sample.
+	idleMachineInterval = 2 * time.Second
+
 	redirectsParameter = "redirects"
 	// minRetrySeconds, or one more, is the Retry-After of a refusal.
 	minRetrySeconds = 2
@@ -43,6 +46,9 @@ type admitter struct {
 	readCPUTime          func() time.Duration
 	readMachine          func() admission.Machine
 	origin               time.Time
+	// machine is the last result of readMachine, which a node without viewers uses until machineExpiry. Only update uses them.
+	machine       admission.Machine
+	machineExpiry time.Duration
 	// hasMoves, maxBitrate and reduction, in float64 bits, copy the controller's state, so that responses read it without the mutex.
 	hasMoves   atomic.Bool
 	maxBitrate atomic.Int64
@@ -91,7 +97,11 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), StreamingViewerCount: s.countStreamingViewers(), Machine: a.readMachine()}
+	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), StreamingViewerCount: s.countStreamingViewers()}
+	if sample.ViewerCount > 0 || a.readClock() >= a.machineExpiry {
+		a.machine, a.machineExpiry = a.readMachine(), a.readClock()+idleMachineInterval
+	}
+	sample.Machine = a.machine
 	a.loadNeighborhood()
 	self := s.getSelf()
 	if self.Capacity.EgressBitsPerSecond > 0 {
