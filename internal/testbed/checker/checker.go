@@ -34,6 +34,8 @@ type Checker struct {
 
 	cells sync.Map // CellKey to *lockedTally
 	paths sync.Map // pathKey to *path
+	// recentEvents maps the viewer of each open session to its *history.Recent, which only that session's calls use.
+	recentEvents sync.Map
 
 	mutex  sync.Mutex
 	result Result // without Cells and Checks
@@ -169,13 +171,16 @@ func (c *Checker) report(rule Rule, event *history.Event, format string, argumen
 	defer c.mutex.Unlock()
 	c.result.Violations[rule]++
 	c.result.ViolationSeconds[min(max(int(event.Time/time.Second), 0), int((c.scenario.Duration-1)/time.Second))]++
-	if !isExample(c.result.Violations[rule]) {
+	if !isExample(rule, c.result.Violations[rule]) {
 		return
 	}
 	channel := c.channels[event.Channel]
 	violation := Violation{
 		Rule: rule, Seconds: event.Time.Round(time.Millisecond).Seconds(), Viewer: event.Viewer, Channel: channel.ID, Origin: channel.Region,
 		Node: c.getNodeName(event.Node), Message: fmt.Sprintf(format, arguments...),
+	}
+	if recent, found := c.recentEvents.Load(event.Viewer); found && rule.isAboutContent() {
+		violation.History = recent.(*history.Recent).Format(c.getNodeName)
 	}
 	c.result.Examples = append(c.result.Examples, violation)
 	if c.OnViolation != nil {
@@ -184,7 +189,9 @@ func (c *Checker) report(rule Rule, event *history.Event, format string, argumen
 }
 
 // isExample selects the first violations of a rule, and then ever fewer.
-func isExample(count int64) bool { return count <= 8 || count&(count-1) == 0 }
+func isExample(rule Rule, count int64) bool {
+	return count <= 8 || count&(count-1) == 0 || rule.isAboutContent() && count <= 64
+}
 
 func (c *Checker) checkReadBack(event *history.Event) {
 	c.checkCount[promiseSaved].Add(1)

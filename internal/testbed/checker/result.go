@@ -20,6 +20,8 @@ type Violation struct {
 	Origin  string `json:"origin,omitempty"`
 	Node    string `json:"node,omitempty"`
 	Message string `json:"message"`
+	// History has the viewer's latest events, if the rule is about content.
+	History []string `json:"history,omitempty"`
 }
 
 func (v Violation) String() string {
@@ -125,7 +127,7 @@ func (r *Result) Merge(other *Result) {
 }
 
 func (r *Result) addViolation(rule Rule, format string, arguments ...any) {
-	if r.Violations[rule]++; isExample(r.Violations[rule]) {
+	if r.Violations[rule]++; isExample(rule, r.Violations[rule]) {
 		r.Examples = append(r.Examples, Violation{Rule: rule, Message: fmt.Sprintf(format, arguments...)})
 	}
 }

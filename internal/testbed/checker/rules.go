@@ -1,6 +1,9 @@
 package checker
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The limits that the promises state (docs/guarantees.md).
 const (
@@ -61,6 +64,11 @@ const (
 
 // Promise returns "P1" to "P5".
 func (r Rule) Promise() string { return string(r[:2]) }
+
+// isAboutContent reports whether a violation of r is a wrong answer, which lateness alone never causes.
+func (r Rule) isAboutContent() bool {
+	return slices.Contains([]Rule{RuleSavedContent, RuleForward, RuleEntryChanged, RuleOneContent, RuleDuplicate, RuleSkip, RuleAlignment, RuleFalseEnd}, r)
+}
 
 // Promises lists the promises.
 var Promises = []string{"P1", "P2", "P3", "P4", "P5"}

@@ -65,6 +65,7 @@ type session struct {
 	sequence sequence
 	frames   frameSequence
 	playout  playout
+	recent   history.Recent
 }
 
 // listing is the newest part that the viewer has seen listed.
@@ -77,6 +78,7 @@ type listing struct {
 }
 
 func (s *session) record(event *history.Event) {
+	s.recent.Add(event)
 	if event.Kind != history.KindJoin && event.Kind != history.KindPlayed {
 		s.checkDegradedSignal(event)
 	}
@@ -112,6 +114,7 @@ func (s *session) record(event *history.Event) {
 func (s *session) join(event *history.Event) {
 	c, described := s.checker, event.Session
 	s.channel, s.cohort = &c.channels[event.Channel], &c.scenario.Viewers[described.Cohort]
+	c.recentEvents.Store(event.Viewer, &s.recent)
 	s.joined, s.node, s.sites = event.Time, history.UnknownNode, []int{described.Site}
 	s.path = *c.getPath(described.Site, *s.channel, s.cohort.SingleSite)
 	s.key = CellKey{
@@ -161,6 +164,7 @@ func (s *session) leave(event *history.Event) {
 	s.resolveHoles(event, event.Time)
 	s.finishPlayout(event)
 	s.checkHang(event)
+	s.checker.recentEvents.Delete(event.Viewer)
 	for promise, count := range s.checkCount {
 		s.checker.checkCount[promise].Add(count)
 	}

@@ -37,7 +37,8 @@ func (e *Event) Format(node string) string {
 			name = "chunk"
 		}
 		if text = fmt.Sprintf("%-9s %s/%d from %s, %d bytes", name, e.Track, e.Index, node, e.Size); e.Frames.Count > 0 {
-			text += fmt.Sprintf(", frames %d to %d, aged %d ms", e.Frames.First, e.Frames.Last, age)
+			text += fmt.Sprintf(", frames %d to %d, timeline %.3f to %.3f, aged %d ms",
+				e.Frames.First, e.Frames.Last, e.Frames.MediaStart.Seconds(), e.Frames.MediaEnd.Seconds(), age)
 		}
 	case KindGap:
 		text = fmt.Sprintf("gap       %s/%d to %d: %s", e.Track, e.Index, e.LastIndex, e.Text)
