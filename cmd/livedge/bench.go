@@ -48,6 +48,7 @@ valid and every promise and threshold holds. docs/reference/scenarios.md describ
 	set.StringVar(&options.HistoryPath, "history", "", "write the history to this file, for livedge check")
 	set.StringVar(&options.StateDirectory, "state-dir", "", "keep the cluster's data and logs in this directory (default a temporary one)")
 	set.StringVar(&options.ClusterPath, "cluster", "", "use the running cluster with this cluster.json or state directory")
+	set.StringVar(&options.NodeBinary, "node-binary", "", "livedge executable for the nodes, to compare releases under one load (default this one)")
 	set.IntVar(&options.ProcessCount, "processes", 0, "number of generator processes for viewers (default one for 4,000 viewers)")
 	set.StringVar(&flags.profileFile, "cpu-profile", "", "write a CPU profile of the first generator process to this file")
 	set.BoolVar(&options.IsQuiet, "quiet", false, "show no progress")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,8 +51,13 @@ func (c *coordinator) run(ctx context.Context, injectsFaults bool) *Observations
 	}
 	var workers sync.WaitGroup
 	for index, fault := range c.scenario.Faults {
-		if injectsFaults {
+		if injectsFaults && fault.Kind != scenario.FaultSteal {
 			workers.Go(func() { c.runFault(ctx, fmt.Sprintf("bench-%d", index), fault) })
+		}
+	}
+	if injectsFaults && slices.ContainsFunc(c.scenario.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultSteal }) {
+		for _, node := range c.cluster.Nodes {
+			workers.Go(func() { c.runStops(ctx, node) })
 		}
 	}
 	for _, move := range c.scenario.Moves {

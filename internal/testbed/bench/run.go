@@ -31,6 +31,8 @@ type Options struct {
 	// starts the scenario's cluster in StateDirectory, or in a temporary one.
 	ClusterPath    string
 	StateDirectory string
+	// NodeBinary is the executable of the nodes that Run starts. The default is the running one.
+	NodeBinary string
 	// Shard is this process's part of the load. A Count of 0 means the whole run.
 	Shard load.Shard
 	// ProcessCount divides Shard's viewers among local processes. The default follows their number.
@@ -115,7 +117,7 @@ func openCluster(ctx context.Context, options Options) (running *launcher.Cluste
 	}
 	startedAt := time.Now()
 	running, err = launcher.Start(ctx, launcher.Options{
-		Topology: s.Topology, StateDirectory: directory, HostCount: len(s.ListChannels()),
+		Topology: s.Topology, Binary: options.NodeBinary, StateDirectory: directory, HostCount: len(s.ListChannels()),
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) {
 			settings.Testing.DisabledSafeguards = s.DisabledSafeguards
 		},

@@ -46,7 +46,7 @@ func (t ThresholdResult) String() string {
 var secondFigures = []string{
 	"delay_ms", "healthy_delay_ms", "bitrate_share", "out_of_budget_share", "served_capacity_share", "viewer_seconds",
 	"excluded_seconds", "out_of_budget_seconds", "hold_seconds", "audio_only_seconds", "refused_seconds", "pictureless_seconds", "skips", "sessions",
-	"late_share", "late_seconds",
+	"late_share", "late_seconds", "lost_audio_seconds",
 }
 
 // ValidateFigures returns an error if a threshold names a figure that no report

@@ -203,7 +203,7 @@ func (f locatedFault) isLoss() bool {
 // isSlowNode reports whether f takes CPU time from a single node, whose work must then move to others.
 func (f locatedFault) isSlowNode() bool {
 	kind, _ := f.Target.Split()
-	return f.Kind == scenario.FaultCPULimit && kind == scenario.TargetNode
+	return f.SlowsNodes() && kind == scenario.TargetNode
 }
 
 // isSlowTier reports whether f leaves every regional node less CPU time than it needs.

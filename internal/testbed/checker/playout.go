@@ -137,6 +137,9 @@ func (s *session) checkAudio(event *history.Event, played span) {
 	p := &s.playout
 	s.checkCount[promiseAudio]++
 	s.checkSilence(event, played.from)
+	if lost := played.capture - p.last[laneAudio].lastCapture; p.hasStarted[laneAudio] && lost > s.getFrameInterval() {
+		s.update(played.from, func(tally *Tally) { tally.Counts[countLostAudioMilliseconds] += lost.Milliseconds() })
+	}
 	age := max(played.from-played.capture, played.to-played.lastCapture)
 	isOld := age > maxAudioAge && !s.path.noAudio.overlaps(played.capture, played.to)
 	if isOld && !p.isOld {

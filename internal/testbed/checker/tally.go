@@ -29,6 +29,7 @@ const (
 	countRefusedSamples
 	countLateSamples
 	countPicturelessSamples
+	countLostAudioMilliseconds
 	counterCount
 )
 
@@ -127,6 +128,8 @@ type Figures struct {
 	RefusedSeconds     float64 `json:"refused_seconds"`
 	// PicturelessSeconds is all viewing without moving video, also where the path carries none of the host's renditions.
 	PicturelessSeconds float64 `json:"pictureless_seconds"`
+	// LostAudioSeconds is the host's audio that viewers left out between two spans that they played.
+	LostAudioSeconds float64 `json:"lost_audio_seconds"`
 
 	Sessions        int64 `json:"sessions"`
 	Skips           int64 `json:"skips"`
@@ -158,6 +161,7 @@ func (t *Tally) Summarize() Figures {
 		OutOfBudgetSeconds: toSeconds(outOfBudgetCount),
 		HoldSeconds:        toSeconds(counts[countHoldSamples]), AudioOnlySeconds: toSeconds(counts[countAudioOnlySamples]),
 		RefusedSeconds: toSeconds(counts[countRefusedSamples]), PicturelessSeconds: toSeconds(counts[countPicturelessSamples]),
+		LostAudioSeconds: float64(counts[countLostAudioMilliseconds]) / 1000,
 
 		Sessions: counts[countSessions], Skips: counts[countSkipSamples], Gaps: counts[countGaps], HealthyGaps: counts[countHealthyGaps],
 		Redirects: counts[countRedirects], Refusals: counts[countRefusals], DegradedSignals: counts[countDegradedSignals],

@@ -13,6 +13,11 @@ import (
 // directoryTimeout keeps a failed node from making the session late.
 const directoryTimeout = 50 * time.Millisecond
 
+// listFirstNodes returns the nodes at which the viewer's sessions may start.
+func (g *Generator) listFirstNodes(v *viewer) []int {
+	return slices.DeleteFunc(slices.Clone(g.siteNodes[v.Site]), func(node int) bool { return slices.Contains(v.cohort.AvoidedNodes, g.nodes[node].Name) })
+}
+
 // findFirstNode asks the viewer's node which node of its site should serve
 // channel, as an application does when it lists a show. A lookup that fails stays with
 // the viewer's node, as does a generator that is bound to it and cannot hand sessions over.
@@ -36,7 +41,7 @@ func (g *Generator) findFirstNode(ctx context.Context, v *viewer, channel string
 	if json.NewDecoder(response.Body).Decode(&list) != nil || len(list.Edges) == 0 {
 		return v.node
 	}
-	if node := g.findNode(list.Edges[0].URL); slices.Contains(g.siteNodes[v.Site], node) {
+	if node := g.findNode(list.Edges[0].URL); slices.Contains(g.listFirstNodes(v), node) {
 		return node
 	}
 	return v.node

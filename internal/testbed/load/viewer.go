@@ -63,7 +63,8 @@ func (g *Generator) runCohort(ctx context.Context, cohortIndex int) {
 		}
 		v := viewer{Viewer: audience.NewViewer(index), cohortIndex: cohortIndex, cohort: &g.Scenario.Viewers[cohortIndex]}
 		v.id = uint64((cohortIndex+1)*viewersPerCohort+index) * sessionsPerViewer
-		v.node = g.siteNodes[v.Site][v.Random.IntN(len(g.siteNodes[v.Site]))]
+		nodes := g.listFirstNodes(&v)
+		v.node = nodes[v.Random.IntN(len(nodes))]
 		if !g.Shard.contains(index, g.nodes[v.node].Site, g.nodes[v.node].Name) {
 			continue
 		}

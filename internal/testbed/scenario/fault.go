@@ -30,6 +30,8 @@ const (
 	FaultCPULimit FaultKind = "cpu_limit"
 	FaultSlowDisk FaultKind = "slow_disk"
 	FaultClock    FaultKind = "clock"
+	// FaultSteal stops processes again and again, as a hypervisor does that withholds their processors.
+	FaultSteal FaultKind = "steal"
 )
 
 // The values of Fault.Direction and Fault.Disk.
@@ -84,6 +86,11 @@ type Fault struct {
 	CPUCores float64 `json:"cpu_cores,omitempty"`
 	// CPUShare limits each node to that share of the CPU that it used just before the fault.
 	CPUShare float64 `json:"cpu_share,omitempty"`
+	// TimeShare of each node's time is spent in stops, whose mean is StopLength. Stops and
+	// the runs between them have exponential distributions, unless IsRegular is set.
+	TimeShare  float64       `json:"time_share,omitempty"`
+	StopLength time.Duration `json:"stop_length,omitempty"`
+	IsRegular  bool          `json:"regular,omitempty"`
 	// WriteMbps caps each regional node's disk writes. WriteShare sets that cap to
 	// a share of the media that the node is expected to save.
 	WriteMbps  float64       `json:"write_mbps,omitempty"`
@@ -115,6 +122,9 @@ func (f Fault) IsLinkFault() bool { return f.Kind == FaultDegrade || f.Kind == F
 func (f Fault) StopsNodes() bool {
 	return f.Kind == FaultKill || f.Kind == FaultRestart || f.Kind == FaultPause
 }
+
+// SlowsNodes reports whether the target's processes get less CPU time during f.
+func (f Fault) SlowsNodes() bool { return f.Kind == FaultCPULimit || f.Kind == FaultSteal }
 
 // IsStopped reports whether the schedule has node stopped at any time from from to to.
 func (s *Scenario) IsStopped(node cluster.Node, from, to time.Duration) bool {
@@ -186,6 +196,7 @@ type RollingRestart struct {
 	Downtime time.Duration `json:"downtime"`
 }
 
+// faultKinds are those that RandomFaults can draw.
 var faultKinds = []FaultKind{
 	FaultDegrade, FaultPartition, FaultKill, FaultRestart, FaultPause, FaultCPULimit, FaultSlowDisk, FaultClock,
 }

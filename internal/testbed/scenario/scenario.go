@@ -173,6 +173,8 @@ type Cohort struct {
 	Popularity Popularity `json:"popularity"`
 	// Sites are the names of edge sites or regions. The default is every site.
 	Sites []string `json:"sites,omitempty"`
+	// AvoidedNodes are edge nodes at which no session starts.
+	AvoidedNodes []string `json:"avoided_nodes,omitempty"`
 	// MinDelay is the lowest playout delay. Zero means the viewer's default.
 	MinDelay time.Duration `json:"min_delay"`
 	// MaxKbps limits the bitrate that viewers select. Zero means no limit.

@@ -216,6 +216,13 @@ func (s *Scenario) validateCohort(v validator, cohort Cohort) {
 	requireAtLeast(v, "session_length", cohort.SessionLength, 0)
 	requireEachOf(v, "channels", cohort.Channels, s.GroupNames()...)
 	requireEachOf(v, "sites", cohort.Sites, s.listSiteNames()...)
+	for _, name := range cohort.AvoidedNodes {
+		nodes := s.Topology.ListNodes()
+		index := slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Name == name && node.Role == cluster.RoleEdge })
+		v.require(index >= 0 && slices.ContainsFunc(nodes, func(node topology.Node) bool {
+			return node.Site == nodes[index].Site && !slices.Contains(cohort.AvoidedNodes, node.Name)
+		}), "avoided_nodes", "%q must be an edge node whose site has a node that is not avoided", name)
+	}
 	v.require(len(s.listCohortSites(cohort)) > 0, "sites", "%q has no edge site", cohort.Sites)
 	requireOneOf(v, "popularity.distribution", cohort.Popularity.Distribution, "uniform", "zipf", "lognormal")
 	requireRange(v, "popularity.exponent", cohort.Popularity.Exponent, 0, 10)
@@ -238,7 +245,7 @@ func (s *Scenario) validateCohort(v validator, cohort Cohort) {
 }
 
 func (s *Scenario) validateFault(v validator, fault Fault) {
-	requireOneOf(v, "kind", fault.Kind, faultKinds...)
+	requireOneOf(v, "kind", fault.Kind, append([]FaultKind{FaultSteal}, faultKinds...)...)
 	requireRange(v, "at", fault.At, 0, s.Duration)
 	requireRange(v, "for", fault.For, 0, s.Duration-fault.At)
 	s.validateTarget(v, "target", fault.Target)
@@ -260,6 +267,12 @@ func (s *Scenario) validateFault(v validator, fault Fault) {
 	requireRange(v, "cpu_share", fault.CPUShare, 0, 1)
 	v.require(fault.CPUCores == 0 || fault.CPUShare == 0, "cpu_share", "excludes cpu_cores")
 	v.require(fault.CPUShare == 0 || fault.At >= PreparationTime, "at", "%s must be at least %s with cpu_share, which measures the node first", fault.At, PreparationTime)
+	if fault.Kind == FaultSteal {
+		requireRange(v, "time_share", fault.TimeShare, 0.01, 0.99)
+		requireAtLeast(v, "stop_length", fault.StopLength, minStopLength)
+		kind, _ := fault.Target.Split()
+		requireOneOf(v, "target", kind, TargetNode, TargetSite, TargetRegion, TargetRole)
+	}
 	requireAtLeast(v, "flush_delay", fault.FlushDelay, 0)
 	requireAtLeast(v, "write_mbps", fault.WriteMbps, 0)
 	requireAtLeast(v, "write_share", fault.WriteShare, 0)
@@ -272,6 +285,7 @@ func (s *Scenario) validateFault(v validator, fault Fault) {
 		{FaultDegrade, "delay, jitter, loss, mbps or audio_multiple", fault.Delay+fault.Jitter > 0 || fault.Loss+fault.Mbps+fault.AudioMultiple > 0, true},
 		{FaultKill, "silent, lose_unflushed or disk", fault.Silent || fault.LoseUnflushed || fault.Disk != "", false},
 		{FaultCPULimit, "cpu_cores or cpu_share", fault.CPUCores+fault.CPUShare > 0, true},
+		{FaultSteal, "time_share, stop_length or regular", fault.TimeShare != 0 || fault.StopLength != 0 || fault.IsRegular, false},
 		{FaultSlowDisk, "flush_delay, write_mbps or write_share", fault.FlushDelay > 0 || fault.WriteMbps+fault.WriteShare > 0, true},
 		{FaultClock, "clock_step or clock_drift_ppm", fault.ClockStep != 0 || fault.ClockDrift != 0, true},
 	} {

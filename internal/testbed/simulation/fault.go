@@ -53,6 +53,7 @@ func (w *world) scheduleFaults() error {
 			for _, n := range nodes {
 				n.scheduleCPULimit(start, end, fault)
 			}
+		case fault.Kind == scenario.FaultSteal:
 		case fault.Kind == scenario.FaultPause:
 			for _, n := range nodes {
 				w.scheduler.schedule(start, func() { n.pause(end) })
@@ -65,7 +66,12 @@ func (w *world) scheduleFaults() error {
 				}
 			}
 		default:
-			return fmt.Errorf("fault %s: the simulation has only degrade, partition, cpu_limit, pause, and kill without for", fault)
+			return fmt.Errorf("fault %s: the simulation has only degrade, partition, cpu_limit, steal, pause, and kill without for", fault)
+		}
+	}
+	for _, n := range w.nodes {
+		for _, stop := range w.scenario.ListStops(n.Node) {
+			w.scheduler.schedule(w.scenario.Warmup+stop.From, func() { n.pause(w.scenario.Warmup + stop.To) })
 		}
 	}
 	return nil

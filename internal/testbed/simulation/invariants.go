@@ -90,7 +90,7 @@ func describeIf(isViolated bool, format string, arguments ...any) string {
 func (w *world) isImpaired(at time.Duration, includesSlowNodes bool) bool {
 	return slices.ContainsFunc(w.scenario.Faults, func(fault scenario.Fault) bool {
 		end := fault.End()
-		if fault.Kind == scenario.FaultKill || fault.Kind == scenario.FaultCPULimit && !includesSlowNodes {
+		if fault.Kind == scenario.FaultKill || fault.SlowsNodes() && !includesSlowNodes {
 			end = fault.At
 		}
 		return fault.At < at+time.Second && at < end+recoveryTime
