@@ -21,6 +21,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 // Interval is the time between two calls of Update.
@@ -84,6 +86,7 @@ type Sample struct {
 	// StreamingViewerCount is those of ViewerCount that get chunks.
 	StreamingViewerCount int
 	Machine              Machine
+	Starvation           starvation.Level
 	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
 	Audiences []Audience
 }
@@ -113,9 +116,10 @@ type Controller struct {
 	neighbors neighborTable
 	senders   senderSet
 
-	condition Condition
+	condition  Condition
+	starvation starvation.Level
 	// healthyTime is when condition was last Healthy, and faultTime when the
-	// node was last saturated or not Healthy.
+	// node was last saturated, starved or not Healthy.
 	healthyTime, faultTime time.Duration
 	// healthyCounts are the viewers in the last Healthy samples, newest first. At
 	// growthTime the node was last Healthy, or had more viewers than the least of them.
@@ -133,10 +137,12 @@ type Controller struct {
 	withinLimitTime time.Duration
 	// moveCount viewers remain to be moved in this Interval. recentMoves have
 	// been told to, and may still be counted as viewers.
-	moveCount     int
-	recentMoves   recentCount
-	reduction     float64
-	writeInterval time.Duration
+	moveCount   int
+	recentMoves recentCount
+	// isLeavingMachine is set if starvation is the only reason for those moves.
+	isLeavingMachine bool
+	reduction        float64
+	writeInterval    time.Duration
 }
 
 // New returns the Controller of an idle, healthy node without neighbors.
@@ -166,7 +172,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.neighbors.advance(now)
 	c.senders.expire(now)
 	c.recentMoves.advance()
-	c.viewerCount, c.hasBacklog = sample.ViewerCount, now-c.fullTime < backlogTime
+	c.viewerCount, c.hasBacklog, c.starvation = sample.ViewerCount, now-c.fullTime < backlogTime, sample.Starvation
 	if c.condition == Healthy {
 		copy(c.healthyCounts[1:], c.healthyCounts[:])
 		c.healthyTime, c.healthyCounts[0] = now, c.viewerCount
@@ -179,11 +185,14 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	} else if c.recentMoves.sum() == 0 && c.neighbors.selectByOffer(OtherRegion) == nil && c.viewerCount >= minViewerLimit {
 		c.reduction = min(maxReduction, c.reduction+reductionStep*c.load.estimateOverload())
 	}
-	if c.condition != Healthy || c.load.isSaturated() {
+	if c.condition != Healthy || c.load.isSaturated() || c.starvation == starvation.Starved {
 		c.faultTime = now
 	}
 	c.updateExcess(now)
 	c.moveCount = c.planMoves(now)
+	if c.isLeavingMachine = c.moveCount == 0 && c.starvation == starvation.Starved; c.isLeavingMachine {
+		c.moveCount = c.limitMoves(math.Inf(1))
+	}
 }
 
 // planMoves returns the number of viewers that should leave in the next Interval.
@@ -203,8 +212,13 @@ func (c *Controller) planMoves(now time.Duration) int {
 	case c.condition == Healthy && now-c.withinLimitTime > excessDelay:
 		return min(c.excessCount, int(math.Ceil(maxMovedShare*viewerCount)))
 	}
+	return c.limitMoves(excess)
+}
+
+// limitMoves returns how many of excess viewers may leave in the next Interval.
+func (c *Controller) limitMoves(excess float64) int {
 	// The bound includes those who have just left, so that it does not shrink with the audience.
-	movedCount := float64(c.recentMoves.sum())
+	viewerCount, movedCount := float64(c.viewerCount), float64(c.recentMoves.sum())
 	return int(math.Ceil(max(0, min(excess-movedCount/2, maxMovedShare*(viewerCount+movedCount), viewerCount))))
 }
 
@@ -276,7 +290,10 @@ func (c *Controller) DecideJoin(now time.Duration, redirectCount int) Decision {
 			target = c.neighbors.selectByOffer(c.findMaxDistance())
 		}
 	default:
-		if mustLeave = false; redirectCount == 0 && c.Load() >= handoverLoad {
+		if mustLeave = false; c.starvation.IsAvoided() {
+			reason, target = ReasonBalanced, c.neighbors.selectUnstarved((*neighbor).countSent)
+		}
+		if target == nil && redirectCount == 0 && c.Load() >= handoverLoad {
 			reason, target = ReasonBalanced, c.neighbors.selectLessLoaded(handoverRatio*c.Load(), c.Load()/float64(max(c.viewerCount, 1)))
 		}
 		if target == nil && redirectCount == 0 && c.isMachineAbove(maxMachineUtilization) {
@@ -307,6 +324,9 @@ func (c *Controller) MoveCount() int { return c.moveCount }
 // TakeMove returns the neighbor to which one present viewer should move.
 func (c *Controller) TakeMove() (target string, found bool) {
 	selected := c.neighbors.selectByOffer(c.findMaxDistance())
+	if c.isLeavingMachine {
+		selected = c.neighbors.selectUnstarved((*neighbor).countSent)
+	}
 	if selected == nil || c.moveCount == 0 {
 		c.moveCount = 0
 		return "", false

@@ -3,6 +3,8 @@ package admission
 import (
 	"maps"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -29,8 +31,9 @@ type Offer struct {
 	// IsImpaired is true if the node is not Healthy.
 	IsImpaired bool
 	// IsOpen is true if the node is healthy and not full, whatever it offers.
-	IsOpen  bool
-	Machine Machine
+	IsOpen     bool
+	Machine    Machine
+	Starvation starvation.Level
 }
 
 // Request asks a neighbor for an Offer.
@@ -40,17 +43,17 @@ type Request struct {
 }
 
 // PlanPoll returns the neighbors to ask for an offer in this Interval: the site's
-// nodes while the node is busy or is asked where to join, and all while it may soon
+// nodes while the node is busy, may be starved or is asked where to join, and all while it may soon
 // have viewers that the site cannot take. Any other node asks nobody, so it opens no link for this.
 func (c *Controller) PlanPoll(now time.Duration) (request Request, names []string) {
-	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime {
+	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime && !c.starvation.IsAvoided() {
 		return request, nil
 	}
 	request.IsSending = c.condition != Healthy || c.load.isSaturated() || c.IsFull()
 	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit())
 	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising() || c.isMachineAbove(handoverLoad)
 	for _, n := range c.neighbors {
-		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && (c.Load() >= pollLoad || c.isRecommending(now)) {
+		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && (c.Load() >= pollLoad || c.isRecommending(now) || c.starvation != starvation.None) {
 			names = append(names, n.Name)
 		}
 	}
@@ -71,14 +74,14 @@ func (c *Controller) MakeOffer(now time.Duration, requester string, request Requ
 	if request.IsSending {
 		c.senders[requester] = now
 	}
-	offer := Offer{Load: c.Load(), IsImpaired: c.condition != Healthy, IsOpen: c.condition == Healthy && !c.IsFull(), Machine: c.load.machine}
+	offer := Offer{Load: c.Load(), IsImpaired: c.condition != Healthy, IsOpen: c.condition == Healthy && !c.IsFull(), Machine: c.load.machine, Starvation: c.starvation}
 	if !offer.IsOpen {
 		return offer
 	}
 	share := func(viewerLimit float64) int {
 		return (max(0, int(viewerLimit)-c.viewerCount) + senderCount - 1) / senderCount
 	}
-	if offer.SiteJoinCount = share(float64(c.findViewerLimit())); now-c.faultTime < recoveryTime {
+	if offer.SiteJoinCount = share(float64(c.findViewerLimit())); now-c.faultTime < recoveryTime || c.starvation.IsAvoided() {
 		return offer
 	}
 	estimated, limit := c.load.estimateCapacity(), float64(c.load.findViewerLimit(c.hasBacklog))

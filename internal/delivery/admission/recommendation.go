@@ -16,6 +16,12 @@ const (
 // offer, because many who ask never join.
 func (c *Controller) Recommend(now time.Duration, preferred string, isOwner bool) string {
 	c.recommendationTime = now
+	if preferred == "" && c.starvation.IsAvoided() {
+		if selected := c.neighbors.selectUnstarved((*neighbor).countRecommended); selected != nil {
+			selected.recommended.add()
+			return selected.Name
+		}
+	}
 	busy, threshold := c.load.machine, balanceUtilization
 	if isOwner {
 		threshold = ownerUtilization
@@ -34,7 +40,7 @@ func (c *Controller) Recommend(now time.Duration, preferred string, isOwner bool
 		}
 		return handoverRatio*busy.Utilization - other.Utilization
 	}
-	if c.condition == Healthy && !c.IsFull() && measureRelief(c.load.machine) > 0 {
+	if c.condition == Healthy && !c.IsFull() && !c.starvation.IsAvoided() && measureRelief(c.load.machine) > 0 {
 		return ""
 	}
 	selected := c.neighbors.selectBest(func(n *neighbor) float64 {

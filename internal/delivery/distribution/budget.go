@@ -19,11 +19,12 @@ type budgetPolicy struct {
 // budgetPolicies make probes as frequent as they are cheap and urgent. Only
 // reasonVideo backs off for long, and no recovery depends on it.
 var budgetPolicies = map[probeReason]budgetPolicy{
-	reasonLag:      {8, 7, 500 * time.Millisecond, 500 * time.Millisecond},
-	reasonVideo:    {1, 3, 2 * time.Second, 16 * time.Second},
-	reasonReturn:   {1, 3, time.Second, time.Second},
-	reasonOverload: {64, 3, time.Second, time.Second},
-	reasonHandover: {maxProbeCount, 1, time.Second, time.Second},
+	reasonLag:        {8, 7, 500 * time.Millisecond, 500 * time.Millisecond},
+	reasonVideo:      {1, 3, 2 * time.Second, 16 * time.Second},
+	reasonReturn:     {1, 3, time.Second, time.Second},
+	reasonOverload:   {64, 3, time.Second, time.Second},
+	reasonStarvation: {64, 3, time.Second, time.Second},
+	reasonHandover:   {maxProbeCount, 1, time.Second, time.Second},
 }
 
 // budgetKey names the streams that share a probeBudget. target is a node or a region.

@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -46,7 +47,7 @@ const (
 	// healthUnknown is a peer that is being dialed or has just become quiet.
 	healthUnknown
 	healthBacklogged
-	// healthRecovering is a peer that has failed within returnDelay.
+	// healthRecovering is a peer that has failed within returnDelay, or that is or may be starved.
 	healthRecovering
 	healthGood
 )
@@ -209,7 +210,7 @@ func (p *peer) evaluateHealth(now time.Time) {
 		next.health = healthUnknown
 	case next.RTT-next.MinRTT > queueThreshold, next.PeerLag > queueThreshold, next.isImpaired:
 		next.health = healthBacklogged
-	case now.Sub(next.failedUntil) < returnDelay:
+	case now.Sub(next.failedUntil) < returnDelay, next.PeerStarvation.IsAvoided():
 		next.health = healthRecovering
 	default:
 		next.health = healthGood
@@ -226,7 +227,8 @@ func (p *peer) evaluateHealth(now time.Time) {
 		p.lease.isRenewalDue = true // The answer shows whether the lease has survived.
 	}
 	p.verdict.Store(&next)
-	if hasFailed != hadFailed || next.isDraining != previous.isDraining || next.isLate && !previous.isLate || next.isOverloadedAgain && !previous.isOverloadedAgain {
+	if hasFailed != hadFailed || next.isDraining != previous.isDraining || next.isLate && !previous.isLate || next.isOverloadedAgain && !previous.isOverloadedAgain ||
+		next.PeerStarvation == starvation.Starved && previous.PeerStarvation != starvation.Starved {
 		p.hub.shouldWakeAll.Store(true)
 	}
 }

@@ -35,7 +35,11 @@ const (
 	reasonOverload probeReason = "overload"
 	// reasonHandover leaves a source that works and is no longer allowed. If that is draining or late, it never fails.
 	reasonHandover probeReason = "handover"
+	// reasonStarvation leaves a starved source in the same way.
+	reasonStarvation probeReason = "starvation"
 )
+
+func (r probeReason) isHandover() bool { return r == reasonHandover || r == reasonStarvation }
 
 // probe is a second subscription that may replace the primary.
 type probe struct {
@@ -62,6 +66,11 @@ func (r *route) startProbe() {
 		r.stream.wake()
 		return
 	}
+	if c := r.findRelief(); c != nil {
+		r.tryCandidate(c, reasonStarvation, stage.AllRenditions)
+		r.stream.wake()
+		return
+	}
 	if r.stream.hub.isBacklogged.Load() {
 		return
 	}
@@ -80,7 +89,7 @@ func (r *route) startProbe() {
 		verdict := c.peer.verdict.Load()
 		if !r.isEligible(c) || verdict.isBusy && !primary.isBusy && !isLagging {
 			// A site's nodes must agree on the next owner, so they pass over one only for a reason that all of them see.
-			if c.depth > 0 && position > r.primary.position && r.isAllowed(c) && verdict.health != healthFailed && !verdict.isImpaired {
+			if c.depth > 0 && position > r.primary.position && r.isAllowed(c) && verdict.health != healthFailed && !verdict.isImpaired && !c.isAvoided() {
 				return
 			}
 			continue
@@ -176,7 +185,7 @@ func (r *route) tryCandidate(c *candidate, reason probeReason, tracks media.Trac
 
 // getMode returns modeFull for a probe whose audio is not a lasting second copy and must not be shed.
 func (t *probe) getMode() mode {
-	if t.reason == reasonHandover || t.reason == reasonLag && !t.source.isDetour && t.source.peer.verdict.Load().isInboundFull() {
+	if t.reason.isHandover() || t.reason == reasonLag && !t.source.isDetour && t.source.peer.verdict.Load().isInboundFull() {
 		return modeFull
 	}
 	return modeProbe
@@ -212,7 +221,7 @@ func (t *probe) evaluate() (hasSucceeded, hasFailed bool) {
 	switch {
 	case t.reason == reasonLag:
 		return src.reportedIndex >= src.newest && delay < primaryDelay-switchMargin, t.hasDelivered() || age > stallTimeout+2*src.peer.verdict.Load().RTT
-	case t.reason == reasonHandover:
+	case t.reason.isHandover():
 		mustLeave := r.isLate || r.primary.peer.verdict.Load().isDraining
 		return t.hasDelivered() || mustLeave && (isShed || age > probeTimeout), isShed || age > probeTimeout
 	case isShed || r.isFull(&src.candidate):

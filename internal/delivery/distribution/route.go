@@ -8,6 +8,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -75,9 +76,9 @@ func (r *route) observeRelease(released *row) {
 		r.transit = r.stream.now.Sub(getCutTime(released.entry))
 		r.minTransit = min(r.minTransit+transitDrift, max(r.transit, 0))
 	}
-	hasStaleWatch := len(r.sources) > 1 && r.stream.now.After(r.watchUntil)
+	hasStaleWatch, primary := len(r.sources) > 1 && r.stream.now.After(r.watchUntil), r.primary.peer.verdict.Load()
 	if r.isLate || r.transit > r.getTransitLimit() || r.primary.position != 0 || r.getMissing() != 0 || !r.missingSince.IsZero() || hasStaleWatch ||
-		r.primary.peer.verdict.Load().isOverloadedAgain {
+		primary.isOverloadedAgain || primary.PeerStarvation == starvation.Starved {
 		r.stream.wake()
 	}
 }
@@ -202,13 +203,14 @@ func (r *route) isAllowed(c *candidate) bool {
 	return c.position >= 0 && c.depth <= r.stream.need.maxDepth && !c.peer.verdict.Load().isDraining
 }
 
-// selectFirstPrimary takes the first candidate that has not failed. An overloaded regional node
+// selectFirstPrimary takes the first candidate that has not failed and is not starved. An overloaded regional node
 // gives way to one with spare capacity. The nodes of a site must agree on its owner, so that one does not.
 func (r *route) selectFirstPrimary() {
 	position := slices.IndexFunc(r.candidates, func(c candidate) bool { return r.isAllowed(&c) && c.peer.verdict.Load().health != healthFailed })
 	if position < 0 {
 		return
 	}
+	position = r.skipAvoided(position)
 	if first := r.candidates[position]; first.depth == 0 && first.peer.verdict.Load().isOverloaded {
 		position = max(position, slices.IndexFunc(r.candidates, func(c candidate) bool {
 			return r.isAllowed(&c) && c.peer.verdict.Load().hasSpareCapacity()

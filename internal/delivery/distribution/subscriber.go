@@ -176,7 +176,7 @@ func (sub *subscriber) findOverflowParent() *peer {
 		if other == sub {
 			break
 		}
-		if other.depth == 1 && other.mode == modeFull && !other.peer.verdict.Load().Silent {
+		if verdict := other.peer.verdict.Load(); other.depth == 1 && other.mode == modeFull && !verdict.Silent && !verdict.PeerStarvation.IsAvoided() {
 			if parents = append(parents, other.peer); len(parents) == maxFanOut {
 				return parents[xxhash.Sum64String(sub.channel+sub.peer.name)%maxFanOut]
 			}

@@ -43,6 +43,7 @@ func (p *peer) fillBatch(pending *batch) (current *connection, hasMore bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.link.SetLag(t.GetLag())
+	p.link.SetStarvation(t.GetStarvation())
 	p.link.SetBatchInterval(t.load.getBatchInterval())
 	now, current := t.clock.Monotonic(), p.connection
 	pending.buffer, pending.sizes = pending.buffer[:0], pending.sizes[:0]

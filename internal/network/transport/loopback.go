@@ -68,6 +68,6 @@ func (l *loopback) getStatus() PeerStatus {
 	t := l.transport
 	return PeerStatus{
 		Name: t.self.Name, Alive: true, Incarnation: t.incarnation, Session: l.overflowCount + 1, LastHeard: t.Now(),
-		PeerLag: t.GetLag(), BitsPerSecond: math.MaxInt64, Cutoff: NoCutoff, PeerCutoff: NoCutoff,
+		PeerLag: t.GetLag(), PeerStarvation: t.GetStarvation(), BitsPerSecond: math.MaxInt64, Cutoff: NoCutoff, PeerCutoff: NoCutoff,
 	}
 }

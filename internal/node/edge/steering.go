@@ -43,6 +43,15 @@ func (l *steeringLimiter) countJoin(now time.Time, channel string, window time.D
 	return l.counts[channel]
 }
 
+// takesJoins reports whether node may be named to a viewer that has not asked for it.
+func (a *admitter) takesJoins(node cluster.Node) bool {
+	if node.Draining {
+		return false
+	}
+	status := a.service.env.Transport.Peer(node.Name)
+	return !status.Silent && !status.PeerStarvation.IsAvoided()
+}
+
 // findSteeringTarget returns the node at which the plan gathers the viewers of channel.
 func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 	env := a.service.env
@@ -51,7 +60,7 @@ func (a *admitter) findSteeringTarget(channel string) (cluster.Node, bool) {
 		return cluster.Node{}, false
 	}
 	nodes := cluster.RankNodes(channel, env.Directory.Members().InSite(cluster.RoleEdge, sites[rand.IntN(len(sites))]))
-	if len(nodes) == 0 || nodes[0].Draining || env.Transport.Peer(nodes[0].Name).Silent {
+	if len(nodes) == 0 || !a.takesJoins(nodes[0]) {
 		return cluster.Node{}, false
 	}
 	return nodes[0], true
@@ -66,7 +75,7 @@ func (a *admitter) selectSiteNode(channel string) cluster.Node {
 	owner, found := members.FindNode(a.service.source.FindSiteOwner(channel))
 	nodeCount := max(1, len(members.InSite(cluster.RoleEdge, env.Self.Site)))
 	joinCount, preferred := a.ownerJoins.countJoin(a.service.now(), channel, ownerWindow), ""
-	isOwner := found && owner.Site == env.Self.Site && !owner.Draining && joinCount <= max(1, maxOwnerJoins/nodeCount) && !env.Transport.Peer(owner.Name).Silent
+	isOwner := found && owner.Site == env.Self.Site && joinCount <= max(1, maxOwnerJoins/nodeCount) && a.takesJoins(owner)
 	if isOwner && joinCount == 1 {
 		return owner
 	} else if isOwner && owner.Name != env.Self.Name {

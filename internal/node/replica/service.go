@@ -248,7 +248,7 @@ func (s *Service) tick() {
 	s.machine.SetNode(replication.NodeState{
 		Leaving: s.isLeaving(), DelaysHandovers: s.updateHandoverDelay(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		RefusesChunks: s.refusesChunks, EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
-		CPUTime: cpuTime, BusyTime: busyTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
+		Starvation: s.env.Transport.GetStarvation(), CPUTime: cpuTime, BusyTime: busyTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.streaming.Tick(time.Since(s.startedAt))

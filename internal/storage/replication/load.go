@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
+)
 
 const (
 	// BusyLag is the event-loop lag at which a node has no CPU left for background work.
@@ -44,6 +48,8 @@ type NodeState struct {
 	EntryLag, VideoLag time.Duration
 	// Lag is the age of the oldest live work, whether it waits for a thread, for a lock or in a queue.
 	Lag time.Duration
+	// Starvation says whether the machine withholds CPU time from the node.
+	Starvation starvation.Level
 	// CPUTime is the total that the process has used, and Cores what it may use. With 0 Cores, only Lag shows a shortage.
 	CPUTime time.Duration
 	Cores   float64
@@ -193,5 +199,5 @@ func (m *Machine) mustGiveUpOrigins() bool {
 // declinesLeadership reports whether this node should be an origin only as a last resort.
 // It then refuses handovers and campaigns late.
 func (m *Machine) declinesLeadership() bool {
-	return m.node.Leaving || m.mustGiveUpOrigins() || m.overloadShare > 0.25
+	return m.node.Leaving || m.mustGiveUpOrigins() || m.overloadShare > 0.25 || m.node.Starvation == starvation.Starved
 }

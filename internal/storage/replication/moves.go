@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -90,8 +92,15 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	isReachable := func(other *peer) bool { return slices.Contains(origin.reachable, other.name) }
 	age := m.now - origin.electedAt
 	isShortOfCPU := m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay
+	mayMove := age > overloadDwell || !origin.hasInheritedShow
+	if mayMove && m.node.Starvation == starvation.Starved {
+		// A successor that is a little late, as on most machines that lose some time, is still far better.
+		if successors := slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.Starvation != starvation.None || other.Lag > overloadLag }); len(successors) > 0 {
+			return successors, m.urgentMoves
+		}
+	}
 	switch {
-	case (age > overloadDwell || !origin.hasInheritedShow) && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
+	case mayMove && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
 		return selectSuccessors(func(*peer) bool { return true }), m.urgentMoves
 	case isShortOfCPU && (age > optionalDwell || !origin.hasInheritedShow):
 		// Viewers still have video, and a few moves may suffice.
@@ -112,7 +121,7 @@ func (s *stream) tickMove() {
 	}
 	if successors, limiter := s.selectMove(); len(successors) > 0 && (limiter == nil || m.allowMove(limiter)) {
 		// The previous successor may have refused. A slow node would be slow to vote, too.
-		isSlow := m.isOverloaded() || m.isDiskStalled()
+		isSlow := m.isOverloaded() || m.isDiskStalled() || m.node.Starvation == starvation.Starved
 		s.handOver(successors[origin.moveCount%len(successors)], selectFlag(isSlow, flagForced)|selectFlag(!m.mustGiveUpOrigins(), flagOptional))
 		origin.moveAt = m.now + handOverRetryInterval
 		origin.moveCount++
@@ -140,7 +149,11 @@ func (s *stream) reserveRoom() bool {
 	m := s.machine
 	// A node that has just returned from a partition or a pause only looks idle.
 	wasIsolated := !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.staleUntil == 0 || m.now > other.staleUntil+saturationMemory })
-	if m.declinesLeadership() || m.isBusy() || m.IsShortOfCPU() || wasIsolated || m.now < m.unsettledUntil {
+	isUnsettled := m.isBusy() || m.now < m.unsettledUntil
+	if origin := s.findLiveOriginPeer(); origin != nil && origin.Starvation == starvation.Starved {
+		isUnsettled = m.pause > 0
+	}
+	if m.declinesLeadership() || m.node.Starvation.IsAvoided() || m.IsShortOfCPU() || wasIsolated || isUnsettled {
 		return false
 	} else if m.now < s.handOverUntil {
 		return true

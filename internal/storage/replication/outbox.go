@@ -131,6 +131,6 @@ func Decode(header, payload []byte, receive func(Message)) error {
 func DescribeLink(status *link.Status) PeerState {
 	return PeerState{
 		Silent: status.Silent, Congested: status.Congested, AudioOnly: status.Cutoff < link.NewPriority(link.Video, 1, 0),
-		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag, TransferAge: status.BulkTransferAge,
+		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag, Starvation: status.PeerStarvation, TransferAge: status.BulkTransferAge,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -29,7 +30,8 @@ type PeerState struct {
 	// RoundTrip includes queues and MinRoundTrip does not. NominalRoundTrip is the configured one.
 	RoundTrip, MinRoundTrip, NominalRoundTrip time.Duration
 	// Lag is how late the peer's event loop runs.
-	Lag time.Duration
+	Lag        time.Duration
+	Starvation starvation.Level
 	// TransferAge is how long the oldest incomplete background message to or from the peer has been in transit.
 	TransferAge time.Duration
 }
@@ -55,11 +57,11 @@ type peer struct {
 
 // isImpaired reports whether saves through the peer take longer than usual.
 func (p *peer) isImpaired() bool {
-	return p.Silent || p.Congested || p.Lag > overloadLag || p.MinRoundTrip > p.NominalRoundTrip+maxExcessRoundTrip
+	return p.Silent || p.Congested || p.Lag > overloadLag || p.Starvation.IsAvoided() || p.MinRoundTrip > p.NominalRoundTrip+maxExcessRoundTrip
 }
 
 // isBusy reports whether the peer has no CPU time to spare.
-func (p *peer) isBusy() bool { return p.Lag > BusyLag }
+func (p *peer) isBusy() bool { return p.Lag > BusyLag || p.Starvation.IsAvoided() }
 
 // getTransferWindow returns the number of background parts that may be in flight in each direction.
 func (p *peer) getTransferWindow() int {
@@ -76,7 +78,7 @@ func (p *peer) hasTransferCredit() bool { return p.transferRate.Load() == 0 || p
 func comparePeers(a, b *peer) int {
 	getCost := func(other *peer) time.Duration {
 		cost := other.MinRoundTrip
-		for _, isSlow := range [...]bool{other.Congested, other.Lag > overloadLag} {
+		for _, isSlow := range [...]bool{other.Congested, other.Lag > overloadLag || other.Starvation.IsAvoided()} {
 			if isSlow {
 				cost += time.Hour
 			}

@@ -61,6 +61,7 @@ func (e *edge) update() {
 	e.lag, e.nextLag = e.nextLag, 0
 	sample := admission.Sample{
 		Lag: e.lag, CPUUtilization: float64(n.used-e.usedAtUpdate) / float64(now-e.updatedAt) / getNominalCores(n.Node), ViewerCount: len(e.viewers),
+		Starvation: n.starvation.GetLevel(),
 	}
 	e.updatedAt, e.usedAtUpdate = now, n.used
 	var shows admission.ShowCounts

@@ -12,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/delivery/distribution"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/network/transport/link"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const lagAveragingTime = 400 * time.Millisecond
@@ -32,6 +33,7 @@ type node struct {
 	edge    *edge
 	// lag is the recent delay of the node's timers.
 	lag            time.Duration
+	starvation     starvation.Detector
 	isFlushPending bool
 	// socketBytes is the buffer space of the datagrams that wait for the CPU.
 	socketBytes int
@@ -46,8 +48,10 @@ func (w *world) newNode(member cluster.Node) *node {
 	n.repeat(w.drawPhase(distribution.TickInterval), distribution.TickInterval, func(lag time.Duration) {
 		averageLag += (min(lag, max(previousLag, lagAveragingTime)) - averageLag) / (lagAveragingTime / distribution.TickInterval)
 		n.lag, previousLag = max(averageLag, min(lag, previousLag)), lag
+		n.updateStarvation(lag)
 		for _, p := range n.peers {
 			p.link.SetLag(n.lag)
+			p.link.SetStarvation(n.starvation.GetLevel())
 		}
 		for _, hub := range n.hubs {
 			hub.Tick()
@@ -55,6 +59,15 @@ func (w *world) newNode(member cluster.Node) *node {
 		n.requestFlush()
 	})
 	return n
+}
+
+// updateStarvation takes the lateness of a timer. A probe delays none of the node's other work.
+func (n *node) updateStarvation(lateness time.Duration) {
+	now := n.scheduler.now
+	n.starvation.Update(now, starvation.Sample{Lateness: lateness, CPUTime: n.used, Cores: getNominalCores(n.Node)})
+	if cores, isDue := n.starvation.StartProbe(now); isDue && cores <= n.cores {
+		n.starvation.Recover(now)
+	}
 }
 
 func (n *node) startHub(tier distribution.Tier) (*distribution.Hub, error) {
@@ -139,7 +152,7 @@ func (n *node) GetLag() time.Duration { return n.lag }
 
 func (n *node) Peer(name string) link.Status {
 	if name == n.Name {
-		return link.Status{Name: name, Alive: true, Incarnation: 1, LastHeard: n.Now(), PeerLag: n.lag, Cutoff: link.NoCutoff, PeerCutoff: link.NoCutoff}
+		return link.Status{Name: name, Alive: true, Incarnation: 1, LastHeard: n.Now(), PeerLag: n.lag, PeerStarvation: n.starvation.GetLevel(), Cutoff: link.NoCutoff, PeerCutoff: link.NoCutoff}
 	}
 	p := n.findPeer(name)
 	defer p.scheduleWake()

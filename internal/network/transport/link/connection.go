@@ -41,8 +41,8 @@ type connection struct {
 	// discontinuities count the drops that change Status.Session, here and by the peer's report.
 	discontinuities, peerDiscontinuities uint64
 	needsFloors, needsPing               bool
-	peerLag                              time.Duration
-	peerCutoff, reportedCutoff           int
+	reportedState
+	reportedCutoff int
 	// minRTTs are the lowest round trips of the previous and the present period of watchDuration.
 	minRTTs  [2]time.Duration
 	minRTTAt time.Duration
@@ -51,7 +51,7 @@ type connection struct {
 func newConnection(l *Link, now time.Duration) *connection {
 	c := &connection{
 		link: l, budget: newBudget(l.ceiling), size: sizeSearch{limit: cmp.Or(l.config.MaxPacketBytes, math.MaxUint16)},
-		needsPing: true, peerCutoff: noCutoffBucket, reportedCutoff: noCutoffBucket, minRTTs: [2]time.Duration{Never, Never},
+		needsPing: true, reportedState: reportedState{peerCutoff: noCutoffBucket}, reportedCutoff: noCutoffBucket, minRTTs: [2]time.Duration{Never, Never},
 		dataSentAt: now - watchDuration, pingedAt: now - watchDuration, watchSentAt: now - watchDuration,
 	}
 	c.flight = flight{smoothedRTT: l.config.RoundTrip, onAcknowledgedOrLost: c.handleOutcome}
@@ -131,7 +131,7 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 			continue
 		case frameType == frameReport:
 			if lag, cutoff := frames.ReadUvarint(), frames.ReadUvarint(); number+1 == c.arrivals.next {
-				c.peerLag, c.peerCutoff = time.Duration(lag)*time.Millisecond, int(min(cutoff, noCutoffBucket))
+				c.applyReport(lag, cutoff)
 			}
 			continue
 		case frameType == framePadding:
@@ -273,7 +273,7 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 		buffer = c.arrivals.appendAck(now, buffer)
 	}
 	if now-c.reportedAt >= heartbeatInterval-ackInterval {
-		buffer, c.reportedAt = appendFields(buffer, frameReport, uint64(l.lag/time.Millisecond), uint64(l.demand.cutoff)), now
+		buffer, c.reportedAt = l.appendReport(buffer), now
 	}
 	if now >= c.findPingTime(now) {
 		buffer, c.pingedAt, c.needsPing, record.needsAck = append(buffer, framePing), now, false, true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/network/transport/ratecontrol"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 // Never is the NextWake of a link that has nothing to do.
@@ -53,6 +54,7 @@ type Link struct {
 	connection           *connection
 	ceiling              float64
 	lag, batchInterval   time.Duration
+	starvation           starvation.Level
 	readDelay, tickedAt  time.Duration
 	incarnation, session uint64
 	counters             Counters
@@ -318,6 +320,7 @@ func (l *Link) Status(now time.Duration) Status {
 	}
 	if c := l.connection; c != nil {
 		status.QueueDelay, status.PeerLag, status.PeerCutoff = c.budget.estimator.QueueDelay, c.peerLag, convertBucket(c.peerCutoff)
+		status.PeerStarvation = c.peerStarvation
 		if c.flight.hasRTT {
 			status.RTT, status.MinRTT = max(c.flight.smoothedRTT, 1), max(c.getMinRTT(), 1)
 		}

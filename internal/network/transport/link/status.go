@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
+)
 
 // Status is what a node knows about the link to one peer. Rates and delays describe the direction towards the peer.
 type Status struct {
@@ -24,6 +28,8 @@ type Status struct {
 	QueueDelay time.Duration
 	// PeerLag is how late the peer's event loop has recently run, by its own report.
 	PeerLag time.Duration
+	// PeerStarvation is the peer's verdict on its machine.
+	PeerStarvation starvation.Level
 	// Congested reports that the link's rate is below its demand of live media, so that it sheds.
 	Congested bool
 	// BitsPerSecond is the link's budget for all classes, with headers and repair.

@@ -1,0 +1,150 @@
+// Package starvation decides whether a machine withholds so much CPU time from a node that other nodes should do its work.
+//
+// A queue shows that only under load, so work that leaves on account of a queue soon returns. The evidence here
+// does not depend on the load: late timers, the hypervisor's steal time, and a probe that uses the CPU time of the
+// work that has left. journal/starved-machines.md has the figures behind the constants.
+package starvation
+
+import (
+	"math"
+	"time"
+)
+
+// Level is a node's verdict on itself. Its values are part of the links' wire format.
+type Level uint8
+
+const (
+	// None is a node that gets the CPU time that it asks for.
+	None Level = iota
+	// Suspected is a node that keeps its usual work, and takes none from a Starved one.
+	Suspected
+	// Recovering is a node that was Starved and may still be. It keeps the work that it has, and none returns to it.
+	Recovering
+	// Starved is a node whose work moves to nodes with the level None.
+	Starved
+)
+
+// IsAvoided reports whether new and returning work should go to another node.
+func (l Level) IsAvoided() bool { return l >= Recovering }
+
+const (
+	// SampleInterval is the period of the timer whose lateness Detector.Update takes.
+	SampleInterval = 50 * time.Millisecond
+	// ProbeDuration is the time in which a probe must get its CPU time.
+	ProbeDuration = 200 * time.Millisecond
+	probeInterval = time.Second
+
+	// A timer is late from minLateness. A pause counts as maxPause, so that one alone starves no node.
+	minLateness, maxPause = 40 * time.Millisecond, 400 * time.Millisecond
+	// A score is the sum of the seconds by which a share has exceeded its allowance, from 0 to maxScore.
+	// It makes a node Starved at starvedScore, and Suspected or Recovering from half of that.
+	starvedScore, maxScore = 0.4, 0.7
+	// lateAllowance is a share of the timers, and stealAllowance one of the machine's time.
+	lateAllowance, stealAllowance = 0.2, 0.42
+	// Steal time is a mean over all processors and varies little, so it has stealWeight.
+	// Its score grows by at most maxStealRate a second, which outlasts a short peak.
+	stealWeight, maxStealRate = 2, 0.25
+	// A node is Suspected while suspectedShare of its timers have been late over about lateShareTime.
+	suspectedShare, lateShareTime = 0.15, 10 * time.Second
+	// A process that uses maxUtilization of its cores delays its timers itself.
+	maxUtilization, utilizationTime = 0.7, 500 * time.Millisecond
+	// A probe asks for probeShare of the cores that the node used over about usageTime before it was starved.
+	probeShare, usageTime = 0.9, 3 * time.Second
+	// That demand halves in demandHalfLife, since the work may have shrunk. A node that is starved
+	// again within relapseTime shows that it has not, and gets its earlier demand back.
+	demandHalfLife, relapseTime = 2 * time.Minute, 30 * time.Second
+)
+
+// Sample is one expiry of a timer with SampleInterval.
+type Sample struct {
+	// Lateness is how long after its deadline the timer ran.
+	Lateness time.Duration
+	// CPUTime is the total that the process has used, and Cores what it may use.
+	CPUTime time.Duration
+	Cores   float64
+	// StealShare is the share of the machine's recent time that its hypervisor has withheld, or 0 if that is unknown.
+	StealShare float64
+}
+
+// Detector derives a Level from samples. It does no I/O. The zero value is ready to use.
+type Detector struct {
+	level                 Level
+	lateScore, stealScore float64
+	lateShare             float64
+	// usedCores is averaged over utilizationTime. usualCores is averaged over usageTime, while nothing is wrong.
+	usedCores, usualCores float64
+	// demandedCores is usualCores as of starvedAt.
+	demandedCores                             float64
+	starvedAt, recoveredAt, probeAt, sampleAt time.Duration
+	cpuTime                                   time.Duration
+}
+
+// GetLevel returns the verdict.
+func (d *Detector) GetLevel() Level { return d.level }
+
+// GetLateShare returns the share of the timers that have been late over about lateShareTime.
+func (d *Detector) GetLateShare() float64 { return d.lateShare }
+
+// Update takes the sample at now, which must be positive.
+func (d *Detector) Update(now time.Duration, sample Sample) {
+	elapsed, usedTime, isFirst := now-d.sampleAt, sample.CPUTime-d.cpuTime, d.sampleAt == 0
+	if d.sampleAt, d.cpuTime = now, sample.CPUTime; isFirst || elapsed <= 0 {
+		return
+	}
+	cores := usedTime.Seconds() / elapsed.Seconds()
+	addSample(&d.usedCores, cores, elapsed, utilizationTime)
+	// Each deadline stands for one SampleInterval, also those that a late timer has missed.
+	countedTime, lateTime := min(sample.Lateness.Truncate(SampleInterval)+SampleInterval, maxPause), time.Duration(0)
+	if sample.Lateness >= minLateness && max(cores, d.usedCores) < maxUtilization*sample.Cores {
+		lateTime = min((sample.Lateness-minLateness).Truncate(SampleInterval)+SampleInterval, maxPause)
+	}
+	addSample(&d.lateShare, lateTime.Seconds()/countedTime.Seconds(), countedTime, lateShareTime)
+	d.lateScore = min(max(d.lateScore+lateTime.Seconds()-lateAllowance*countedTime.Seconds(), 0), maxScore)
+	d.stealScore = min(max(d.stealScore+min(stealWeight*(sample.StealShare-stealAllowance), maxStealRate)*countedTime.Seconds(), 0), maxScore)
+	if !d.level.IsAvoided() && d.getScore() < starvedScore/4 {
+		addSample(&d.usualCores, cores, countedTime, usageTime)
+	}
+	d.updateLevel(now)
+}
+
+func addSample(average *float64, sample float64, elapsed, timeConstant time.Duration) {
+	*average += (sample - *average) * -math.Expm1(-elapsed.Seconds()/timeConstant.Seconds())
+}
+
+func (d *Detector) getScore() float64 { return max(d.lateScore, d.stealScore) }
+
+func (d *Detector) updateLevel(now time.Duration) {
+	switch score := d.getScore(); {
+	case score >= starvedScore && !d.level.IsAvoided():
+		if now > d.recoveredAt+relapseTime {
+			d.demandedCores = 0
+		}
+		d.level, d.starvedAt, d.demandedCores = Starved, now, max(d.demandedCores, d.usualCores)
+	case score >= starvedScore, score >= starvedScore/2 && d.level == Starved:
+		d.level = Starved
+	case d.level.IsAvoided():
+		d.level = Recovering
+	case score >= starvedScore/2 || d.lateShare >= suspectedShare:
+		d.level = Suspected
+	default:
+		d.level = None
+	}
+}
+
+// StartProbe reports whether a probe is due. The process must then try to use cores for
+// ProbeDuration, its other work included, and call Recover if it has got that CPU time.
+func (d *Detector) StartProbe(now time.Duration) (cores float64, isDue bool) {
+	if d.level != Recovering || d.getScore() > 0 || now < d.probeAt {
+		return 0, false
+	}
+	d.probeAt = now + probeInterval
+	return probeShare * d.demandedCores * math.Exp2(-(now-d.starvedAt).Seconds()/demandHalfLife.Seconds()), true
+}
+
+// Recover takes the success of a probe.
+func (d *Detector) Recover(now time.Duration) {
+	if d.level == Recovering {
+		d.level, d.recoveredAt = None, now
+		d.updateLevel(now)
+	}
+}

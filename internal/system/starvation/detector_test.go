@@ -1,0 +1,141 @@
+package starvation
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+)
+
+// conditions describe a machine. Its process is stopped for timeShare of the time, in random stops with the mean stopLength.
+type conditions struct {
+	timeShare  float64
+	stopLength time.Duration
+	stealShare float64
+	// usedCores is what the process uses of its 8 cores, and availableCores what a probe can get.
+	usedCores, availableCores float64
+}
+
+var (
+	quiet = conditions{usedCores: 1, availableCores: 8}
+	// usualSteal is the worst of what a busy hypervisor does to all its machines.
+	usualSteal = conditions{timeShare: 0.3, stopLength: 30 * time.Millisecond, stealShare: 0.3, usedCores: 1, availableCores: 5}
+)
+
+type simulatedProcess struct {
+	Detector
+	random       *rand.Rand
+	now, usedCPU time.Duration
+}
+
+func newProcess(seed uint64) *simulatedProcess {
+	p := &simulatedProcess{random: rand.New(rand.NewPCG(seed, 0))}
+	p.run(10*time.Second, quiet)
+	return p
+}
+
+// run returns, for each level, the time from the start of the call until its first sample.
+func (p *simulatedProcess) run(duration time.Duration, c conditions) map[Level]time.Duration {
+	onsets, start := map[Level]time.Duration{}, p.now
+	stopFrom, stopTo := p.now, p.now
+	for p.now < start+duration {
+		dueAt := p.now.Truncate(SampleInterval) + SampleInterval
+		for c.timeShare > 0 && stopTo < dueAt {
+			stopFrom = stopTo + time.Duration(p.random.ExpFloat64()*float64(c.stopLength)*(1-c.timeShare)/c.timeShare)
+			stopTo = stopFrom + time.Duration(p.random.ExpFloat64()*float64(c.stopLength))
+		}
+		runAt := dueAt
+		if stopFrom <= dueAt {
+			runAt = max(dueAt, stopTo)
+		}
+		p.usedCPU, p.now = p.usedCPU+time.Duration(c.usedCores*float64(runAt-p.now)), runAt
+		p.Update(p.now, Sample{Lateness: runAt - dueAt, CPUTime: p.usedCPU, Cores: 8, StealShare: c.stealShare})
+		if cores, isDue := p.StartProbe(p.now); isDue && cores <= c.availableCores {
+			p.Recover(p.now)
+		}
+		if _, found := onsets[p.GetLevel()]; !found {
+			onsets[p.GetLevel()] = p.now - start
+		}
+	}
+	return onsets
+}
+
+func TestStarvedMachineIsFoundHeldAndReleased(t *testing.T) {
+	const seedCount = 200
+	for name, fault := range map[string]conditions{
+		"stops of 100 ms":       {timeShare: 0.6, stopLength: 100 * time.Millisecond},
+		"stops of 400 ms":       {timeShare: 0.6, stopLength: 400 * time.Millisecond},
+		"steal of single cores": {stealShare: 0.6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fault.usedCores, fault.availableCores = 1, 3
+			var lateCount, relapseCount int
+			for seed := range uint64(seedCount) {
+				p := newProcess(seed)
+				if _, found := p.run(4*time.Second, fault)[Starved]; !found {
+					lateCount++
+				}
+				p.run(6*time.Second, fault)
+				if onsets := p.run(30*time.Second, fault); onsets[None]+onsets[Suspected] > 0 {
+					relapseCount++
+				}
+				p.run(4*time.Second, quiet)
+				require.False(t, p.GetLevel().IsAvoided(), "seed %d", seed)
+			}
+			// Random stops leave some seconds nearly free.
+			require.LessOrEqual(t, lateCount, seedCount/20)
+			require.Zero(t, relapseCount)
+		})
+	}
+}
+
+func TestUsualStealWithShortPeaksStarvesNoMachine(t *testing.T) {
+	peak := conditions{timeShare: 0.6, stopLength: 30 * time.Millisecond, stealShare: 0.8, usedCores: 1}
+	for seed := range uint64(20) {
+		p := newProcess(seed)
+		for range 30 {
+			require.NotContains(t, p.run(9*time.Second, usualSteal), Starved, "seed %d", seed)
+			require.NotContains(t, p.run(time.Second, peak), Starved, "seed %d", seed)
+		}
+	}
+}
+
+func TestSinglePauseStarvesNoMachine(t *testing.T) {
+	p := newProcess(1)
+	p.Update(p.now+time.Minute, Sample{Lateness: time.Minute - SampleInterval, CPUTime: p.usedCPU, Cores: 8})
+	require.False(t, p.GetLevel().IsAvoided())
+}
+
+func TestNodeThatFillsItsOwnCoresIsNotStarved(t *testing.T) {
+	require.NotContains(t, newProcess(1).run(time.Minute, conditions{timeShare: 0.9, stopLength: 200 * time.Millisecond, usedCores: 7.5}), Starved)
+}
+
+func TestNodeThatIsSlowOnlyUnderLoadRecoversWithItsQuota(t *testing.T) {
+	loaded := conditions{timeShare: 0.95, stopLength: 300 * time.Millisecond, usedCores: 0.33, availableCores: 0.33}
+	idle := conditions{usedCores: 0.1, availableCores: 0.33}
+	p := newProcess(1)
+	require.Contains(t, p.run(2*time.Second, loaded), Starved)
+	require.NotContains(t, p.run(2*time.Minute, idle), None)
+	p.run(probeInterval, quiet)
+	require.Equal(t, None, p.GetLevel())
+
+	// Under a quota that stays, the work is tried again every few minutes.
+	p.run(time.Minute, quiet)
+	for range 3 {
+		p.run(2*time.Second, loaded)
+		require.Equal(t, Starved, p.GetLevel())
+		require.NotContains(t, p.run(2*time.Minute, idle), None)
+		for p.GetLevel() != None {
+			p.run(time.Second, idle)
+		}
+	}
+}
+
+func TestStealShareIsThatOfTheLastInterval(t *testing.T) {
+	before, after := procfs.CPUStat{User: 100, Idle: 900}, procfs.CPUStat{User: 100.5, System: 0.5, Idle: 901, Steal: 3}
+	require.InDelta(t, 0.6, measureStealShare(before, after), 1e-9)
+	require.Zero(t, measureStealShare(procfs.CPUStat{}, after))
+	require.Zero(t, measureStealShare(before, procfs.CPUStat{}))
+}
