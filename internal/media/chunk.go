@@ -107,19 +107,25 @@ func (c *Chunk) AppendHeader(buffer []byte) []byte {
 
 // ReadChunkHeader is the inverse of Chunk.AppendHeader.
 func ReadChunkHeader(reader *wire.Reader) *Chunk {
-	chunk := &Chunk{Channel: reader.ReadString(), Track: ReadTrack(reader)}
-	flags := reader.ReadUint8()
-	chunk.IsImmediate, chunk.Keyframe = unpackFlags(flags)
-	chunk.IsEnding = flags&chunkEndingFlag != 0
-	chunk.Epoch, chunk.AccessVersion, chunk.Session = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	chunk.FirstFrame, chunk.FrameCount = reader.ReadUvarint(), int(reader.ReadUvarint()&math.MaxInt32)
-	chunk.Index, chunk.DiscontinuitySequence = reader.ReadUvarint(), reader.ReadUvarint()
-	chunk.InitVersion, chunk.Timescale = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
-	chunk.StartTicks, chunk.DurationTicks, chunk.CaptureTime = reader.ReadVarint(), reader.ReadVarint(), time.UnixMicro(reader.ReadVarint())
-	if chunk.Timescale == 0 || chunk.FrameCount == 0 {
-		reader.Fail(fmt.Errorf("timescale %d and frame count %d of a chunk must be positive", chunk.Timescale, chunk.FrameCount))
-	}
+	chunk := &Chunk{Channel: reader.ReadString()}
+	chunk.ReadHeaderAfterChannel(reader)
 	return chunk
+}
+
+// ReadHeaderAfterChannel is ReadChunkHeader for a caller that has read Channel. It does not allocate.
+func (c *Chunk) ReadHeaderAfterChannel(reader *wire.Reader) {
+	c.Track = ReadTrack(reader)
+	flags := reader.ReadUint8()
+	c.IsImmediate, c.Keyframe = unpackFlags(flags)
+	c.IsEnding = flags&chunkEndingFlag != 0
+	c.Epoch, c.AccessVersion, c.Session = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	c.FirstFrame, c.FrameCount = reader.ReadUvarint(), int(reader.ReadUvarint()&math.MaxInt32)
+	c.Index, c.DiscontinuitySequence = reader.ReadUvarint(), reader.ReadUvarint()
+	c.InitVersion, c.Timescale = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
+	c.StartTicks, c.DurationTicks, c.CaptureTime = reader.ReadVarint(), reader.ReadVarint(), time.UnixMicro(reader.ReadVarint())
+	if c.Timescale == 0 || c.FrameCount == 0 {
+		reader.Fail(fmt.Errorf("timescale %d and frame count %d of a chunk must be positive", c.Timescale, c.FrameCount))
+	}
 }
 
 // FrameRange is the frame numbers from First to before End.
@@ -156,10 +162,16 @@ func (n *ChunkNotice) AppendTo(buffer []byte) []byte {
 
 // ReadChunkNotice is the inverse of ChunkNotice.AppendTo.
 func ReadChunkNotice(reader *wire.Reader) ChunkNotice {
-	notice := ChunkNotice{Channel: reader.ReadString(), Epoch: reader.ReadUvarint(), Session: reader.ReadUvarint()}
+	notice := ChunkNotice{Channel: reader.ReadString()}
+	notice.ReadAfterChannel(reader)
+	return notice
+}
+
+// ReadAfterChannel is ReadChunkNotice for a caller that has read Channel. The ranges of n must be empty. It does not allocate.
+func (n *ChunkNotice) ReadAfterChannel(reader *wire.Reader) {
+	n.Epoch, n.Session = reader.ReadUvarint(), reader.ReadUvarint()
 	for track := range TrackSet(reader.ReadUint8()).All() {
 		first := reader.ReadUvarint()
-		notice.Frames[track] = FrameRange{First: first, End: first + reader.ReadUvarint()}
+		n.Frames[track] = FrameRange{First: first, End: first + reader.ReadUvarint()}
 	}
-	return notice
 }

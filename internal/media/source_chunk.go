@@ -35,19 +35,35 @@ func (c *SourceChunk) Encode() []byte {
 
 // DecodeSourceChunk is the inverse of SourceChunk.Encode. The result aliases encoded.
 func DecodeSourceChunk(encoded []byte) (*SourceChunk, error) {
-	reader := wire.NewReader(encoded)
-	chunk := &SourceChunk{Chunk: *ReadChunkHeader(&reader), Config: ReadTrackConfig(&reader)}
-	if chunk.FrameCount > MaxChunkFrames {
-		reader.Fail(fmt.Errorf("frame count %d must be at most %d", chunk.FrameCount, MaxChunkFrames))
-	}
-	chunk.Config.Codec, chunk.Discontinuity = Codec(reader.ReadUint8()), uint32(reader.ReadUvarint())
-	for len(chunk.Times) < chunk.FrameCount && reader.Err() == nil {
-		chunk.Times = append(chunk.Times, SourceTimes{fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint())})
-	}
-	if chunk.Payload = reader.ReadRemaining(); reader.Err() != nil {
-		return nil, fmt.Errorf("decode a %d-byte chunk: %w", len(encoded), reader.Err())
+	chunk := &SourceChunk{Chunk: Chunk{Channel: string(GetChunkChannel(encoded))}}
+	if err := chunk.DecodeAfterChannel(encoded); err != nil {
+		return nil, err
 	}
 	return chunk, nil
+}
+
+// GetChunkChannel returns the channel of an encoded SourceChunk, or nil if that is truncated. The result aliases encoded.
+func GetChunkChannel(encoded []byte) []byte {
+	reader := wire.NewReader(encoded)
+	return reader.ReadBytes()
+}
+
+// DecodeAfterChannel is DecodeSourceChunk into c, except for Channel. It reuses the capacity of c.Times.
+func (c *SourceChunk) DecodeAfterChannel(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	reader.ReadBytes()
+	if c.ReadHeaderAfterChannel(&reader); c.FrameCount > MaxChunkFrames {
+		reader.Fail(fmt.Errorf("frame count %d must be at most %d", c.FrameCount, MaxChunkFrames))
+	}
+	c.Config = ReadTrackConfig(&reader)
+	c.Config.Codec, c.Discontinuity = Codec(reader.ReadUint8()), uint32(reader.ReadUvarint())
+	for c.Times = c.Times[:0]; len(c.Times) < c.FrameCount && reader.Err() == nil; {
+		c.Times = append(c.Times, SourceTimes{fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint()), fromMicroseconds(reader.ReadVarint())})
+	}
+	if c.Payload = reader.ReadRemaining(); reader.Err() != nil {
+		return fmt.Errorf("decode a %d-byte chunk: %w", len(encoded), reader.Err())
+	}
+	return nil
 }
 
 // RestoreRun returns the publisher's frames in c. The result aliases c.Payload.

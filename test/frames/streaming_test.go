@@ -50,12 +50,14 @@ type streamer struct {
 	viewer  *viewer
 	// flushAt is when the chunk log has flushed what is queued.
 	flushAt, overdueAt time.Time
+	lastSequence       uint64
 }
 
 func (n *node) startStreamer() {
 	n.streamer = &streamer{node: n, viewer: n.addViewer(n.name)}
 	n.streamer.machine = streaming.NewMachine(n.machine, n.streamer)
 	for _, sequence := range slices.Sorted(maps.Keys(n.chunkLog)) {
+		n.streamer.lastSequence = sequence
 		if err := n.streamer.machine.Restore(sequence, n.chunkLog[sequence]); err != nil {
 			n.t.Error(err)
 		}
@@ -72,7 +74,7 @@ func (s *streamer) tick() {
 		return
 	}
 	s.overdueAt = time.Now().Add(overdueInterval)
-	firstNeeded := s.machine.FindFirstNeeded()
+	firstNeeded := s.machine.FindFirstNeeded(s.lastSequence + 1)
 	maps.DeleteFunc(s.chunkLog, func(sequence uint64, _ []byte) bool { return sequence < firstNeeded })
 	target := s.findOrigin()
 	if target == nil && len(s.machine.ListOverdueStreams()) > 0 && s.isShowOver() {
@@ -141,10 +143,12 @@ func (s *streamer) Send(to string, message link.Message) {
 
 func (*streamer) Now() time.Time { return time.Now() }
 
-func (s *streamer) Write(sequence uint64, encoded []byte) bool {
+func (s *streamer) Write(encoded []byte) (sequence uint64) {
 	if time.Now().Before(s.slowUntil) {
-		return false
+		return 0
 	}
+	s.lastSequence++
+	sequence = s.lastSequence
 	delay := max(time.Until(s.flushAt), drawDuration(s.chunkRandom, 0, s.maxChunkFlush))
 	s.flushAt = time.Now().Add(delay)
 	s.runLater(delay, func() {
@@ -153,7 +157,7 @@ func (s *streamer) Write(sequence uint64, encoded []byte) bool {
 		s.machine.OnFlushed(sequence)
 		s.machine.Flush()
 	})
-	return true
+	return sequence
 }
 
 func (s *streamer) recordFlush(encoded []byte) {

@@ -284,7 +284,7 @@ func (s *Service) expire(ctx context.Context) {
 	}
 	s.machine.Expire(cutoff)
 	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
-	firstNeededChunk := s.streaming.FindFirstNeeded()
+	firstNeededChunk := s.streaming.FindFirstNeeded(s.store.GetNextChunkSequence())
 	s.unlock()
 	if err := errors.Join(s.store.ExpireChunks(firstNeededChunk), s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
 		s.env.Logger.Error("retention failed", "error", err)

@@ -62,8 +62,11 @@ func (e *streamingEffects) Send(to string, message link.Message) { e.env.Transpo
 
 func (e *streamingEffects) Now() time.Time { return e.env.Transport.Now() }
 
-func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
-	return !e.refusesChunks && e.store.EnqueueChunk(sequence, encoded)
+func (e *streamingEffects) Write(encoded []byte) (sequence uint64) {
+	if e.refusesChunks {
+		return 0
+	}
+	return e.store.EnqueueChunk(encoded)
 }
 
 func (e *streamingEffects) Deliver(from string, header, payload []byte) {

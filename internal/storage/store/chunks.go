@@ -27,15 +27,22 @@ func (s *Store) isTooSlowForChunks() bool {
 	})
 }
 
-// EnqueueChunk queues a write of kind replication.WriteChunk without blocking. sequence must rise with each
-// call. It returns false if the disk has no room for the write. The caller heeds Health.TooSlowForChunks.
-func (s *Store) EnqueueChunk(sequence uint64, encoded []byte) bool {
-	if !s.hasVideoRoom() {
-		return false
+// EnqueueChunk queues a write of kind replication.WriteChunk without blocking, and returns its sequence, which is above
+// all in the log. It returns 0 if the disk has no room for the write. The caller heeds Health.TooSlowForChunks.
+func (s *Store) EnqueueChunk(encoded []byte) (sequence uint64) {
+	// The slot keeps the write from being taken for an entry. The log's writer computes the hash.
+	write := replication.Write{Kind: replication.WriteChunk, Record: replication.Record{Slot: replication.Slot{Track: media.TrackVideo0}, Size: len(encoded), Payload: encoded}}
+	if !s.hasVideoRoom() || !s.chunkLog.enqueue(&write, PriorityLowestRendition) {
+		return 0
 	}
-	// The slot keeps the write from being taken for an entry.
-	record := replication.NewRecord(replication.Slot{Track: media.TrackVideo0}, encoded, int64(sequence))
-	return s.chunkLog.enqueue(&replication.Write{Kind: replication.WriteChunk, Record: record}, PriorityLowestRendition)
+	return uint64(write.Time)
+}
+
+// GetNextChunkSequence returns a sequence that no later result of EnqueueChunk is below.
+func (s *Store) GetNextChunkSequence() uint64 {
+	s.chunkLog.mutex.Lock()
+	defer s.chunkLog.mutex.Unlock()
+	return uint64(s.chunkLog.lastSequence + 1)
 }
 
 // ReplayChunks passes each intact write in the chunk log to restore, oldest first. Call it before Run.

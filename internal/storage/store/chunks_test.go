@@ -12,7 +12,7 @@ import (
 )
 
 func (s *runningStore) commitChunk(sequence uint64) {
-	require.True(s.test, s.EnqueueChunk(sequence, bytes.Repeat([]byte{byte(sequence)}, 5000)))
+	require.Equal(s.test, sequence, s.EnqueueChunk(bytes.Repeat([]byte{byte(sequence)}, 5000)))
 	require.EqualValues(s.test, sequence, (<-s.flushed).Time)
 }
 
@@ -38,6 +38,7 @@ func TestChunksOutliveARestartUntilTheyExpire(t *testing.T) {
 	second := startStore(t, options)
 	require.Empty(t, second.restored, "replication gets no chunk")
 	require.Equal(t, []uint64{1, 2}, second.listChunks())
+	require.EqualValues(t, 3, second.GetNextChunkSequence())
 	require.NoError(t, second.ExpireChunks(2))
 	require.Equal(t, []uint64{1, 2}, second.listChunks())
 	require.NoError(t, second.ExpireChunks(3))
@@ -50,7 +51,7 @@ func TestChunksOutliveARestartUntilTheyExpire(t *testing.T) {
 func TestFullDiskRefusesChunks(t *testing.T) {
 	s := startStore(t, buildOptions(t.TempDir()))
 	s.SetFault(Fault{Full: true})
-	require.False(t, s.EnqueueChunk(1, []byte{1}))
+	require.Zero(t, s.EnqueueChunk([]byte{1}))
 }
 
 func TestChunksDoNotCountAsTheOverheadOfTheDisk(t *testing.T) {

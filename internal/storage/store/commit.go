@@ -3,6 +3,7 @@ package store
 import (
 	"unsafe"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
@@ -46,6 +47,9 @@ func (b *commitBuffers) encode(batch []replication.Write, target *activeSegment)
 	magic := commitMagic
 	for position := range batch {
 		write, start := &batch[position], len(b.content)
+		if write.Kind == replication.WriteChunk {
+			write.Hash = media.HashPayload(write.Payload)
+		}
 		b.content, magic = appendFrameHeader(b.content, magic, write, target.salt), frameMagic
 		b.content = append(b.content, write.Payload[:getPayloadSize(write)]...)
 		offset, size := int(target.writtenSize)+start, len(b.content)-start

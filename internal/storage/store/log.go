@@ -65,6 +65,8 @@ type partLog struct {
 	segments map[uint32]*segment
 	// blocks is keyed by the first slot of each block.
 	blocks map[media.PartKey]*locationBlock
+	// lastSequence is the highest of any chunk that has been queued or stored.
+	lastSequence int64
 
 	fileMutex  sync.Mutex // guards the fields below, and is held across file operations
 	active     *activeSegment
@@ -166,7 +168,7 @@ func decodePart(content []byte, salt uint32, key media.PartKey) (replication.Rec
 	return write.Record, err
 }
 
-// enqueue reports whether the queue had room for write. Each lower priority may fill
+// enqueue reports whether the queue had room for write, and gives a chunk its sequence. Each lower priority may fill
 // a tenth less of it, so a backlog does not crowd out what the disk can keep up with.
 func (l *partLog) enqueue(write *replication.Write, priority Priority) bool {
 	size := getPayloadSize(write)
@@ -177,6 +179,10 @@ func (l *partLog) enqueue(write *replication.Write, priority Priority) bool {
 	}
 	if l.isOrdered {
 		priority = PriorityLowestRendition
+	}
+	if write.Kind == replication.WriteChunk {
+		l.lastSequence++
+		write.Time = l.lastSequence
 	}
 	l.queue.push(write, priority, time.Now())
 	l.store.usedBytes.Add(int64(size))

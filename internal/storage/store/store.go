@@ -90,7 +90,7 @@ func Open(options Options, restore func(replication.Write)) (*Store, error) {
 	s.fault.Store(&Fault{})
 	s.indexLog, s.mediaLog, s.chunkLog = newPartLog(s, indexSettings), newPartLog(s, mediaSettings), newPartLog(s, chunkSettings)
 	if err = errors.Join(os.RemoveAll(filepath.Join(options.Directory, compactionFileName)), s.indexLog.replay(restore), s.mediaLog.replay(restore),
-		s.chunkLog.replay(func(replication.Write) {}), s.measureCapacity()); err == nil {
+		s.chunkLog.replay(func(write replication.Write) { s.chunkLog.lastSequence = max(s.chunkLog.lastSequence, write.Time) }), s.measureCapacity()); err == nil {
 		var newestTime int64
 		for _, stored := range s.indexLog.segments {
 			newestTime = max(newestTime, stored.newestTime)

@@ -113,14 +113,14 @@ func (s *stream) hold(chunk *heldChunk) bool {
 }
 
 func (m *Machine) writeChunk(s *stream, chunk *heldChunk) bool {
-	if !m.effects.Write(m.nextSequence, chunk.encoded) {
+	sequence := m.effects.Write(chunk.encoded)
+	if sequence == 0 {
 		return false
 	}
 	if chunk.writtenAt = m.now; chunk.sequence == 0 {
-		chunk.sequence = m.nextSequence
+		chunk.sequence = sequence
 	}
-	m.unflushed = append(m.unflushed, logWrite{m.nextSequence, s, chunk})
-	m.nextSequence++
+	m.unflushed = append(m.unflushed, logWrite{sequence, s, chunk})
 	return true
 }
 
@@ -154,11 +154,7 @@ func (m *Machine) OnFlushed(sequence uint64) {
 }
 
 // receiveFlushed takes a notice from a follower on the origin, or from the origin on a follower.
-func (m *Machine) receiveFlushed(notice *media.ChunkNotice) {
-	s := m.streams[findStreamID(notice.Channel, notice.Epoch)]
-	if s == nil {
-		return
-	}
+func (m *Machine) receiveFlushed(s *stream, notice *media.ChunkNotice) {
 	var saved noticeList
 	for track, frames := range notice.Frames {
 		if frames.First == frames.End {

@@ -17,9 +17,9 @@ type Effects interface {
 	Send(to string, message link.Message)
 	// Now returns the cluster time, for the deadlines of messages.
 	Now() time.Time
-	// Write queues an encoded media.SourceChunk for the chunk log, and reports whether the log accepted it.
-	// The log passes each accepted sequence to Machine.OnFlushed, in ascending order.
-	Write(sequence uint64, encoded []byte) bool
+	// Write queues an encoded media.SourceChunk for the chunk log, and returns its sequence, or 0 if the log refuses it.
+	// Sequences rise, also across restarts. Several Machines may share a log.
+	Write(encoded []byte) (sequence uint64)
 	// Deliver passes on a link message of replication.LinkKind that the Machine has rebuilt.
 	Deliver(from string, header, payload []byte)
 	// OnDemand reports the result of Machine.ListStreamedTracks after each lease.
@@ -46,9 +46,8 @@ type Machine struct {
 	order []*stream
 	// batches has the control messages for each peer, until Flush.
 	batches []batch
-	// nextSequence numbers the writes of the chunk log, and unflushed has those that are queued, in order.
-	nextSequence uint64
-	unflushed    []logWrite
+	// unflushed has the writes that are queued for the chunk log, in order.
+	unflushed []logWrite
 	// parked has the references whose chunks have not arrived, oldest first.
 	parked []*reference
 	// livePeers and rebuildChunks are buffers.
@@ -87,7 +86,7 @@ type peer struct {
 
 // NewMachine returns a Machine without state. Call Restore for each chunk in the log before any other method.
 func NewMachine(replicas Replication, effects Effects) *Machine {
-	return &Machine{effects: effects, replication: replicas, streams: map[replication.StreamID]*stream{}, nextSequence: 1}
+	return &Machine{effects: effects, replication: replicas, streams: map[replication.StreamID]*stream{}}
 }
 
 func findStreamID(channel string, indexOrEpoch uint64) replication.StreamID {

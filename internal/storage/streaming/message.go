@@ -62,32 +62,84 @@ func (m *Machine) Flush() {
 	m.batches = m.batches[:0]
 }
 
+// message is one of the messages of a header. Only the fields of its type are set.
+type message struct {
+	messageType byte
+	// channel aliases the header, or the payload of a chunk.
+	channel []byte
+	// generation, tracks and isAnswer are those of typeLease.
+	generation uint32
+	tracks     media.TrackSet
+	isAnswer   bool
+	// notice has no Channel.
+	notice media.ChunkNotice
+	// body follows the type of typeReference and typeResend.
+	body wire.Reader
+}
+
+// read sets m to the next message of reader. It does not decode a chunk or a reference, and does not allocate.
+func (m *message) read(reader *wire.Reader, payload []byte) {
+	*m = message{messageType: reader.ReadUint8()}
+	if m.messageType == typeChunk {
+		m.channel = media.GetChunkChannel(payload)
+		reader.ReadRemaining()
+		return
+	}
+	m.body = *reader
+	switch m.channel = reader.ReadBytes(); m.messageType {
+	case typeReference:
+		reader.ReadRemaining()
+	case typeLease:
+		m.generation, m.tracks, m.isAnswer = uint32(reader.ReadUvarint()), media.TrackSet(reader.ReadUint8()), reader.ReadBool()
+	case typeFlushed:
+		m.notice.ReadAfterChannel(reader)
+	case typeResend:
+		*reader = m.body
+		media.ReadPartKey(reader)
+	default:
+		reader.Fail(fmt.Errorf("streaming message type %d is not supported, expected %d to %d", m.messageType, typeChunk, typeResend))
+	}
+}
+
+// SplitMessages calls visit with each message in the header of a link message of LinkKind, and its channel.
+// Both alias the arguments. Machine.Receive takes any concatenation of these messages, with the same payload.
+func SplitMessages(header, payload []byte, visit func(channel, message []byte)) error {
+	var next message
+	reader := wire.NewReader(header)
+	for reader.Len() > 0 {
+		start := len(header) - reader.Len()
+		if next.read(&reader, payload); reader.Err() == nil {
+			visit(next.channel, header[start:len(header)-reader.Len()])
+		}
+	}
+	return reader.Err()
+}
+
 // Receive handles a link message of LinkKind from the node called from.
 func (m *Machine) Receive(from string, header, payload []byte) error {
+	var next message
 	reader := wire.NewReader(header)
-	for reader.Len() > 0 && reader.Err() == nil {
-		switch messageType := reader.ReadUint8(); messageType {
+	for reader.Len() > 0 {
+		if next.read(&reader, payload); reader.Err() != nil {
+			break
+		}
+		switch next.messageType {
 		case typeChunk:
 			return m.receiveChunk(from, payload)
 		case typeReference:
-			if received := readReference(&reader, from, payload); reader.Err() == nil {
+			received := readReference(&next.body, from, payload)
+			if next.body.Err() == nil {
 				m.receiveReference(received)
 			}
+			return next.body.Err()
 		case typeLease:
-			id := replication.StreamID{Channel: reader.ReadString(), Generation: uint32(reader.ReadUvarint())}
-			if tracks, isAnswer := media.TrackSet(reader.ReadUint8()), reader.ReadBool(); reader.Err() == nil {
-				m.receiveLease(from, id, tracks, isAnswer)
-			}
+			m.receiveLease(from, replication.StreamID{Channel: string(next.channel), Generation: next.generation}, next.tracks, next.isAnswer)
 		case typeFlushed:
-			if notice := media.ReadChunkNotice(&reader); reader.Err() == nil {
-				m.receiveFlushed(&notice)
+			if s := m.streams[replication.StreamID{Channel: string(next.channel), Generation: media.GenerationOf(next.notice.Epoch)}]; s != nil {
+				m.receiveFlushed(s, &next.notice)
 			}
 		case typeResend:
-			if key := media.ReadPartKey(&reader); reader.Err() == nil {
-				m.resendProposal(from, key)
-			}
-		default:
-			reader.Fail(fmt.Errorf("streaming message type %d is not supported, expected %d to %d", messageType, typeChunk, typeResend))
+			m.resendProposal(from, media.ReadPartKey(&next.body))
 		}
 	}
 	return reader.Err()

@@ -31,7 +31,7 @@ type environment struct {
 
 func (e *environment) Send(_ string, message link.Message) { e.sent = append(e.sent, message) }
 func (*environment) Now() time.Time                        { return time.Time{} }
-func (*environment) Write(uint64, []byte) bool             { return true }
+func (*environment) Write([]byte) uint64                   { return 1 }
 func (*environment) Deliver(string, []byte, []byte)        {}
 func (e *environment) OnChunk(chunk *media.Chunk)          { e.chunks = append(e.chunks, chunk) }
 func (*environment) OnChunksSaved(*media.ChunkNotice)      {}
@@ -80,6 +80,28 @@ func TestEveryLeaseReachesThePeerAndExpires(t *testing.T) {
 		require.Zero(t, receiver.ListStreamedTracks(id))
 		require.Empty(t, receiver.streams)
 	})
+}
+
+func TestSplitMessagesNamesTheChannelOfEach(t *testing.T) {
+	sender, env := newTestMachine()
+	sender.SetDemand(replication.StreamID{Channel: "lease"}, 1)
+	notice := media.ChunkNotice{Channel: "notice"}
+	notice.Frames[media.TrackAudio].End = 300
+	sender.addControl("peer", typeResend, media.PartKey{Channel: "resend", Index: 1 << 40}.AppendTo)
+	sender.addControl("peer", typeFlushed, notice.AppendTo)
+	sender.Flush()
+	chunk := &media.SourceChunk{Chunk: media.Chunk{Channel: "chunk"}}
+	var channels []string
+	for _, sent := range append(env.sent, link.Message{Header: chunkHeader, Payload: chunk.Encode()},
+		link.Message{Header: (&reference{key: media.PartKey{Channel: "reference"}}).appendHeader(nil)}) {
+		var joined []byte
+		require.NoError(t, SplitMessages(sent.Header, sent.Payload, func(channel, message []byte) {
+			channels, joined = append(channels, string(channel)), append(joined, message...)
+		}))
+		require.Equal(t, sent.Header, joined)
+	}
+	require.Equal(t, []string{"lease", "resend", "notice", "chunk", "reference"}, channels)
+	require.ErrorIs(t, SplitMessages([]byte{typeLease, 9}, nil, nil), wire.ErrTruncated)
 }
 
 func TestOriginSendsNoChunkWithoutALease(t *testing.T) {

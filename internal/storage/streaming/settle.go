@@ -103,7 +103,6 @@ func (m *Machine) sweepChunks(s *stream) (hasChunks bool) {
 
 // Restore takes a write of an earlier process from the chunk log.
 func (m *Machine) Restore(sequence uint64, encoded []byte) error {
-	m.nextSequence = max(m.nextSequence, sequence+1)
 	chunk, err := media.DecodeSourceChunk(encoded)
 	if err != nil {
 		return err
@@ -115,11 +114,11 @@ func (m *Machine) Restore(sequence uint64, encoded []byte) error {
 	return nil
 }
 
-// FindFirstNeeded returns the sequence below which the chunk log may delete its writes.
-func (m *Machine) FindFirstNeeded() uint64 {
-	first := m.nextSequence
+// FindFirstNeeded returns the lowest sequence of the chunk log that m needs, or limit if that is lower.
+func (m *Machine) FindFirstNeeded(limit uint64) uint64 {
+	first := limit
 	if len(m.unflushed) > 0 {
-		first = m.unflushed[0].sequence
+		first = min(first, m.unflushed[0].sequence)
 	}
 	for _, s := range m.order {
 		for _, chunks := range s.held {

@@ -26,8 +26,8 @@ type replica struct {
 	hub       *distribution.Hub
 	streaming *streaming.Machine
 	// unflushedChunk is the sequence of the newest chunk that waits for the disk, or 0. rebuilt has the proposals that streaming has restored.
-	unflushedChunk uint64
-	rebuilt        []func()
+	unflushedChunk, lastChunkSequence uint64
+	rebuilt                           []func()
 	// peerNames are the nodes that share a stream with this one, in order.
 	peerNames []string
 	stored    map[media.PartKey]storedRecord

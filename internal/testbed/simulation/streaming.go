@@ -16,10 +16,11 @@ func (e *streamingEffects) Send(to string, message link.Message) { e.node.Send(t
 func (e *streamingEffects) Now() time.Time { return e.node.Now() }
 
 // Write lets the chunks of one flush share its cost.
-func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
+func (e *streamingEffects) Write(encoded []byte) (sequence uint64) {
+	e.lastChunkSequence++
 	n, isFlushPending := e.node, e.unflushedChunk != 0
 	n.charge(scaleCost(diskCost, len(encoded)))
-	if e.unflushedChunk = sequence; !isFlushPending {
+	if e.unflushedChunk = e.lastChunkSequence; !isFlushPending {
 		n.scheduler.schedule(n.scheduler.now+flushDuration, func() {
 			n.submit(messageCost, func() {
 				e.streaming.OnFlushed(e.unflushedChunk)
@@ -28,7 +29,7 @@ func (e *streamingEffects) Write(sequence uint64, encoded []byte) bool {
 			})
 		})
 	}
-	return true
+	return e.lastChunkSequence
 }
 
 func (e *streamingEffects) Deliver(from string, header, payload []byte) {
