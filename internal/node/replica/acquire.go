@@ -47,7 +47,7 @@ func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) 
 		var origin *Origin
 		var changed <-chan struct{}
 		var err error
-		s.call(func() { origin, changed, err = s.tryAcquire(&call) })
+		s.call(channel, func() { origin, changed, err = s.tryAcquire(&call) })
 		if origin != nil || err != nil {
 			return origin, err
 		}
@@ -61,13 +61,16 @@ func (s *Service) Acquire(ctx context.Context, channel string) (*Origin, error) 
 	}
 }
 
-// tryAcquire returns the result of the call, or a channel to wait on. It requires s.mutex.
+// tryAcquire returns the result of the call, or a channel to wait on. It requires the lock of the channel's shard.
 func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error) {
 	channel, found := s.env.Directory.FindChannel(call.channel)
 	if !found {
 		return nil, nil, fmt.Errorf("channel %s does not exist", call.channel)
 	}
-	s.applyChannel(channel)
+	shard := s.findShard(channel.ID)
+	if applied, found := s.findAppliedVersion(channel.ID); !found || applied.revision < channel.Revision {
+		shard.runExclusively(func() { s.applyChannel(channel) })
+	}
 	stream := replication.StreamID{Channel: channel.ID, Generation: channel.Generation}
 	status := s.machine.GetStatus(stream)
 	if stream != call.stream || call.startedAt.IsZero() {
@@ -77,7 +80,7 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 		s.machine.RequestOrigin(stream)
 		s.updateOrigin(stream)
 	}
-	if origin := s.origins[channel.ID]; origin != nil {
+	if origin := shard.origins[channel.ID]; origin != nil {
 		return origin, nil, nil
 	}
 	if target := s.selectRedirect(call, channel, &status); target != "" {
@@ -86,10 +89,10 @@ func (s *Service) tryAcquire(call *acquisition) (*Origin, <-chan struct{}, error
 	call.isFenced = status.Fenced && (status.CaughtUp || status.QuorumLost)
 	call.hasLostQuorum = s.areSilentReplicasLost(&channel.ReplicaSet) && status.QuorumLost
 	s.machine.RequestOrigin(stream)
-	if s.waiters[channel.ID] == nil {
-		s.waiters[channel.ID] = make(chan struct{})
+	if shard.waiters[channel.ID] == nil {
+		shard.waiters[channel.ID] = make(chan struct{})
 	}
-	return nil, s.waiters[channel.ID], nil
+	return nil, shard.waiters[channel.ID], nil
 }
 
 // selectRedirect returns the node that the host should use, or "" to keep trying here.
@@ -147,9 +150,7 @@ func (s *Service) recoverGeneration(ctx context.Context, call *acquisition) {
 			call.registryReachedAt = time.Now()
 		}
 	case time.Since(call.registryReachedAt) >= registryLead:
-		s.lock()
-		s.machine.Seal(call.stream)
-		s.unlock()
+		s.call(call.channel, func() { s.machine.Seal(call.stream) })
 		call.registryReachedAt = time.Time{}
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/json"
-	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -32,8 +31,11 @@ func (s *Service) handleDiskFault(w http.ResponseWriter, r *http.Request) {
 
 // handleOrigins lists, as a JSON array, the channels of which this node is the origin.
 func (s *Service) handleOrigins(w http.ResponseWriter, _ *http.Request) {
+	channels := []string{}
 	s.lock()
-	channels := slices.AppendSeq([]string{}, maps.Keys(s.origins))
+	for _, origin := range s.listOrigins() {
+		channels = append(channels, origin.Channel())
+	}
 	s.unlock()
 	slices.Sort(channels)
 	w.Header().Set("Content-Type", "application/json")

@@ -24,9 +24,8 @@ func IsHolder(channel *cluster.Channel, name string) bool {
 }
 
 // HasCaughtUpWithout reports whether this process has caught up in the channel's current generation without any message from peer.
-func (s *Service) HasCaughtUpWithout(channel, peer string) bool {
+func (s *Service) HasCaughtUpWithout(channel, peer string) (isCaughtUp bool) {
 	stream, _ := s.findCurrentStream(channel)
-	s.lock()
-	defer s.unlock()
-	return !s.senders[peer] && s.machine.GetStatus(stream).CaughtUp
+	s.call(channel, func() { isCaughtUp = !s.senders[peer] && s.machine.GetStatus(stream).CaughtUp })
+	return isCaughtUp
 }

@@ -117,11 +117,11 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 		s.machine.RemoveBefore(first)
 	}
 	for _, set := range previousSets {
-		s.changedStreams = append(s.changedStreams, replication.StreamID{Channel: channel.ID, Generation: set.Generation})
+		s.markChanged(replication.StreamID{Channel: channel.ID, Generation: set.Generation})
 	}
 	if hasPrevious && previousSets == nil {
 		// A host may wait here for the record to list this node.
-		s.changedStreams = append(s.changedStreams, replication.StreamID{Channel: channel.ID, Generation: previous.generation})
+		s.markChanged(replication.StreamID{Channel: channel.ID, Generation: previous.generation})
 	}
 	for _, set := range listReplicaSets(channel) {
 		stream, config := replication.StreamID{Channel: channel.ID, Generation: set.Generation}, getConfig(&set)
@@ -133,7 +133,7 @@ func (s *Service) applyChannel(channel *cluster.Channel) {
 	for _, set := range previousSets {
 		s.countSharedStreams(&set, -1)
 	}
-	if origin := s.origins[channel.ID]; origin != nil && !s.isCurrent(origin.stream) {
+	if origin := s.findLocalOrigin(channel.ID); origin != nil && !s.isCurrent(origin.stream) {
 		s.closeOrigin(origin)
 	}
 }
@@ -147,6 +147,12 @@ func (s *Service) listHeldChannels() iter.Seq[*cluster.Channel] {
 			}
 		}
 	}
+}
+
+// isKnownChannel reports whether a record of the channel called id has been applied, and is no tombstone.
+func (s *Service) isKnownChannel(id string) bool {
+	_, found := s.findAppliedVersion(id)
+	return found
 }
 
 // addStream lets the machine hear of a replica index in stream from the other replicas, which may be ahead of the directory.
@@ -251,7 +257,7 @@ func (s *Service) findCurrentStream(id string) (replication.StreamID, bool) {
 }
 
 func (s *Service) getStatus(stream replication.StreamID) (status replication.Status) {
-	s.call(func() { status = s.machine.GetStatus(stream) })
+	s.call(stream.Channel, func() { status = s.machine.GetStatus(stream) })
 	return status
 }
 

@@ -10,31 +10,25 @@ import (
 	"github.com/sobel-market/livedge/internal/storage/store"
 )
 
-// pendingEffects collects what the machine decides while Service.mutex is held.
+// pendingEffects collects what the machines decide under the lock of a shard.
 type pendingEffects struct {
 	outbox          *replication.Outbox
 	changedStreams  []replication.StreamID
 	events          []event
-	rebuiltMessages []rebuiltMessage
+	rebuiltMessages []linkMessage
 }
 
-func (s *Service) handleMessages(from string, header, payload []byte) {
-	s.submit(func() { s.receiveMessages(from, header, payload) })
-}
-
-func (s *Service) receiveMessages(from string, header, payload []byte) {
-	s.senders[from] = true
-	err := replication.Decode(header, payload, func(message replication.Message) {
-		if !s.machine.HasStream(message.Stream) {
-			s.addStream(message.Stream)
-		}
-		if channel := message.Stream.Channel; message.IsPromise() {
-			s.voterRevisions[channel] = max(s.voterRevisions[channel], message.GetRecordRevision())
-		}
-		s.machine.Receive(from, message)
-	})
-	if err != nil {
-		s.metrics.invalidMessages.Inc()
+func (s *shard) flushEffects() {
+	for position := 0; position < len(s.changedStreams); position++ {
+		s.service.updateOrigin(s.changedStreams[position])
+	}
+	s.changedStreams = s.changedStreams[:0]
+	s.outbox.Flush()
+	s.streaming.Flush()
+	if len(s.events) > 0 {
+		s.eventQueue.add(s.events)
+		clear(s.events)
+		s.events = s.events[:0]
 	}
 }
 
@@ -42,12 +36,12 @@ func (s *Service) receiveMessages(from string, header, payload []byte) {
 func (s *Service) readStore(key media.PartKey) (replication.Record, error) {
 	record, err := s.store.Read(key)
 	if errors.Is(err, store.ErrLost) {
-		s.lock()
-		defer s.unlock()
-		if s.machine.OnDamaged(replication.SplitKey(key)) {
-			s.metrics.damagedParts.Inc()
-			s.env.Logger.Warn("a stored part is damaged and will be repaired", "error", err)
-		}
+		s.call(key.Channel, func() {
+			if s.machine.OnDamaged(replication.SplitKey(key)) {
+				s.metrics.damagedParts.Inc()
+				s.env.Logger.Warn("a stored part is damaged and will be repaired", "error", err)
+			}
+		})
 	}
 	return record, err
 }
@@ -67,8 +61,12 @@ func buildNotice(stream replication.StreamID, record *replication.Record) media.
 	return media.SaveNotice{PartKey: stream.Key(record.Slot), Size: record.Size, Hash: record.Hash}
 }
 
-// effects is a Service as replication.Effects. Its methods run with Service.mutex held.
+// effects is a Service as replication.Effects. Its methods run under the lock of the stream's shard.
 type effects Service
+
+func (e *effects) findShard(stream replication.StreamID) *shard {
+	return (*Service)(e).findShard(stream.Channel)
+}
 
 func (e *effects) Send(to string, message replication.Message) {
 	if message.IsPromise() {
@@ -76,8 +74,8 @@ func (e *effects) Send(to string, message replication.Message) {
 	}
 	if message.NeedsPayload() {
 		e.background.enqueue(to, message)
-	} else if !e.streaming.SendReference(to, &message) {
-		e.outbox.Add(to, &message)
+	} else if shard := e.findShard(message.Stream); !shard.streaming.SendReference(to, &message) {
+		shard.outbox.Add(to, &message)
 	}
 }
 
@@ -96,8 +94,9 @@ func (e *effects) OnHeld(stream replication.StreamID, record replication.Record)
 	if record.IsBacklog() {
 		return
 	}
-	e.streaming.OnHeld(stream, &record)
-	e.events = append(e.events, event{
+	shard := e.findShard(stream)
+	shard.streaming.OnHeld(stream, &record)
+	shard.events = append(shard.events, event{
 		kind: eventPart, notice: buildNotice(stream, &record), epoch: qualifyEpoch(stream, record.Epoch), payload: record.Payload,
 	})
 }
@@ -106,12 +105,13 @@ func (e *effects) OnSaved(stream replication.StreamID, record replication.Record
 	if record.IsBacklog() {
 		return
 	}
-	e.streaming.OnSaved(stream, &record)
-	e.events = append(e.events, event{kind: eventSaved, notice: buildNotice(stream, &record)})
+	shard := e.findShard(stream)
+	shard.streaming.OnSaved(stream, &record)
+	shard.events = append(shard.events, event{kind: eventSaved, notice: buildNotice(stream, &record)})
 }
 
 func (e *effects) OnDurable(stream replication.StreamID, record replication.Record) {
-	if origin := e.origins[stream.Channel]; origin != nil && origin.stream == stream {
+	if origin := e.findShard(stream).origins[stream.Channel]; origin != nil && origin.stream == stream {
 		e.metrics.observeSave(record.Track, e.env.Transport.Now().Sub(time.UnixMilli(record.Time)))
 		if callback := origin.onSaved.Load(); callback != nil {
 			(*callback)(buildNotice(stream, &record))
@@ -120,5 +120,11 @@ func (e *effects) OnDurable(stream replication.StreamID, record replication.Reco
 }
 
 func (e *effects) OnStatusChange(stream replication.StreamID) {
-	e.changedStreams = append(e.changedStreams, stream)
+	(*Service)(e).markChanged(stream)
+}
+
+// markChanged has updateOrigin called for stream when the lock of its shard is released.
+func (s *Service) markChanged(stream replication.StreamID) {
+	shard := s.findShard(stream.Channel)
+	shard.changedStreams = append(shard.changedStreams, stream)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The event queue takes chunks, then video parts, and then entries and notices up to these sizes.
+	// The event queue of each shard takes chunks, then video parts, and then entries and notices up to these sizes.
 	// A dropped chunk follows in its part, and a relay gets a dropped part from another replica.
 	maxChunkQueueBytes, maxVideoQueueBytes, maxEventQueueBytes = 16 << 20, 48 << 20, 64 << 20
 	// eventOverheadBytes is the size of an event without its payload.
@@ -27,7 +27,7 @@ const (
 	eventSaved
 )
 
-// event is a call of the observers, which must run without Service.mutex.
+// event is a call of the observers, which must run without the lock of its shard.
 type event struct {
 	kind        eventKind
 	notice      media.SaveNotice
@@ -87,7 +87,7 @@ func (q *eventQueue) takeBatch(buffer []event) (batch []event) {
 	return batch
 }
 
-func (s *Service) dispatchEvents(ctx context.Context) {
+func (s *shard) dispatchEvents(ctx context.Context) {
 	var events []event
 	for {
 		select {
@@ -104,8 +104,8 @@ func (s *Service) dispatchEvents(ctx context.Context) {
 	}
 }
 
-func (s *Service) dispatchEvent(e *event) {
-	for _, observer := range s.observers {
+func (s *shard) dispatchEvent(e *event) {
+	for _, observer := range s.service.observers {
 		switch e.kind {
 		case eventChunk:
 			observer.OnChunk(e.chunk)

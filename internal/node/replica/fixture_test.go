@@ -120,8 +120,10 @@ func (f *fixture) getChannel() *cluster.Channel {
 	return channel
 }
 
+const testShardCount = 3
+
 func (f *fixture) startService(node *servicetest.Node) {
-	service, err := New(node.Environment, f)
+	service, err := newService(node.Environment, f, testShardCount)
 	require.NoError(f, err)
 	service.SetExpiryHold(func() (time.Time, bool) { return time.Unix(0, 0), f.isExpiryHeld.Load() })
 	f.prepareService(service)
@@ -222,7 +224,7 @@ func (f *fixture) handOver(name string) (successor *Origin) {
 	f.waitUntil(func() bool {
 		for other, service := range f.services {
 			service.mutex.Lock()
-			if origin := service.origins[testChannel]; other == name {
+			if origin := service.findLocalOrigin(testChannel); other == name {
 				successor = origin
 			} else if origin != nil {
 				service.machine.HandOver(origin.stream, name)

@@ -50,22 +50,22 @@ func (s *Service) stopUntil(ctx context.Context, isDone func() bool) {
 // the vote of the third replica. Call it when a host finds that origin too slow. It never blocks.
 func (s *Service) TakeOver(channel string) {
 	stream, _ := s.findCurrentStream(channel)
-	s.submit(func() {
+	s.findShard(channel).submit(action{run: func() {
 		if s.machine.TakeOver(stream) {
 			s.env.Logger.Info("taking over from an origin that its host finds too slow", "channel", channel)
 		}
-	})
+	}})
 }
 
 // TakeOverBehindQueue is TakeOver for a host whose own path to the origin is not slow. It acts only
 // if this node's link to the origin has a deep queue or delivers no entries, which the host's path here then avoids.
 func (s *Service) TakeOverBehindQueue(channel string) {
 	stream, _ := s.findCurrentStream(channel)
-	s.submit(func() {
+	s.findShard(channel).submit(action{run: func() {
 		if (s.machine.IsOriginQueued(stream) || s.machine.IsOriginStalled(stream)) && s.machine.TakeOver(stream) {
 			s.env.Logger.Info("taking over from an origin behind a slow link", "channel", channel)
 		}
-	})
+	}})
 }
 
 func (s *Service) isDraining(name string) bool {

@@ -105,7 +105,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		collector.Collect(samples)
 	}
 	m.service.lock()
-	counts, originCount := m.service.countStreams(), len(m.service.origins)
+	counts, originCount := m.service.countStreams(), len(m.service.listOrigins())
 	shedRenditions, transferRate, repairRate := m.service.machine.MeasureShedRenditions(), m.service.machine.GetTransferRate(), m.service.machine.GetRepairRate()
 	streamingShare := m.service.machine.GetStreamingShare()
 	m.service.unlock()

@@ -14,6 +14,7 @@ import (
 // safe for concurrent use, and do nothing once Done is closed.
 type Origin struct {
 	service *Service
+	shard   *shard
 	stream  replication.StreamID
 	epoch   uint64
 	done    chan struct{}
@@ -25,19 +26,20 @@ type Origin struct {
 	// lostSlots has each replication.Slot that is found lost, and not yet reported by IsSlotLost.
 	lostSlots sync.Map
 
-	// Service.mutex guards the fields below.
+	// The lock of shard guards the fields below.
 	isClosed bool
 	// renditions are those of the last entry.
 	renditions media.TrackSet
 }
 
-// updateOrigin makes s.origins agree with the machine after a status change of stream.
+// updateOrigin makes shard.origins agree with the machine after a status change of stream.
 func (s *Service) updateOrigin(stream replication.StreamID) {
-	if waiter := s.waiters[stream.Channel]; waiter != nil {
+	shard := s.findShard(stream.Channel)
+	if waiter := shard.waiters[stream.Channel]; waiter != nil {
 		close(waiter)
-		delete(s.waiters, stream.Channel)
+		delete(shard.waiters, stream.Channel)
 	}
-	status, origin := s.machine.GetStatus(stream), s.origins[stream.Channel]
+	status, origin := s.machine.GetStatus(stream), shard.origins[stream.Channel]
 	isWritable := s.isCurrent(stream)
 	if origin != nil && origin.stream == stream && (!status.Leading || status.Epoch != origin.epoch || !isWritable) {
 		s.closeOrigin(origin)
@@ -46,15 +48,15 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 	case !status.Leading:
 	case !isWritable:
 		s.machine.Release(stream)
-	case s.origins[stream.Channel] == nil && !status.Idle:
+	case shard.origins[stream.Channel] == nil && !status.Idle:
 		origin = &Origin{
-			service: s, stream: stream, epoch: status.Epoch, done: make(chan struct{}),
+			service: s, shard: shard, stream: stream, epoch: status.Epoch, done: make(chan struct{}),
 		}
 		if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
 			origin.renditions = stage.ListRenditions(&top.Entry)
 		}
-		origin.streamedTracks.Store(uint32(s.streaming.ListStreamedTracks(stream)))
-		s.origins[stream.Channel] = origin
+		origin.streamedTracks.Store(uint32(shard.streaming.ListStreamedTracks(stream)))
+		shard.origins[stream.Channel] = origin
 		s.metrics.originChanges.Inc()
 		s.env.Logger.Info("became the origin", "channel", stream.Channel, "epoch", status.Epoch, "next_index", status.NextIndex)
 		go s.onOrigin(origin)
@@ -64,26 +66,14 @@ func (s *Service) updateOrigin(stream replication.StreamID) {
 func (s *Service) closeOrigin(origin *Origin) {
 	origin.isClosed = true
 	close(origin.done)
-	delete(s.origins, origin.stream.Channel)
+	delete(origin.shard.origins, origin.stream.Channel)
 }
 
-// withLock runs action under the service's mutex, unless the origin is done.
-func (o *Origin) withLock(action func(*Service)) {
-	o.service.call(func() {
-		if !o.isClosed {
-			action(o.service)
-		}
-	})
-}
+// withLock runs run under the lock of the channel's shard, unless the origin is done.
+func (o *Origin) withLock(run func()) { o.shard.call(action{o, run}.runIfOpen) }
 
 // submit is withLock without the wait.
-func (o *Origin) submit(action func(*Service)) {
-	o.service.submit(func() {
-		if !o.isClosed {
-			action(o.service)
-		}
-	})
-}
+func (o *Origin) submit(run func()) { o.shard.submit(action{o, run}) }
 
 // Channel returns the channel's ID.
 func (o *Origin) Channel() string { return o.stream.Channel }
@@ -94,8 +84,8 @@ func (o *Origin) Epoch() uint64 { return qualifyEpoch(o.stream, o.epoch) }
 // HasCurrentRecord reports whether this node's record of the channel is as new as its voter's.
 // The two are a majority, so it then has every change that a majority had before the election.
 func (o *Origin) HasCurrentRecord() (isCurrent bool) {
-	o.withLock(func(s *Service) {
-		isCurrent = s.env.Directory.GetChannelRecord(o.Channel()).Revision >= s.voterRevisions[o.Channel()]
+	o.withLock(func() {
+		isCurrent = o.service.env.Directory.GetChannelRecord(o.Channel()).Revision >= o.shard.voterRevisions[o.Channel()]
 	})
 	return isCurrent
 }
@@ -108,11 +98,11 @@ func (o *Origin) NextIndex() uint64 { return o.service.getStatus(o.stream).NextI
 
 // IsSaved reports whether this node knows the slot to be saved, and may tell the host so.
 func (o *Origin) IsSaved(track media.Track, index uint64) (isSaved bool) {
-	o.service.call(func() { isSaved = o.service.isConfirmed(o.stream, replication.Slot{Index: index, Track: track}) })
+	o.shard.call(func() { isSaved = o.service.isConfirmed(o.stream, replication.Slot{Index: index, Track: track}) })
 	return isSaved
 }
 
-// isConfirmed is Origin.IsSaved for a caller that holds s.mutex.
+// isConfirmed is Origin.IsSaved for a caller that holds the lock of the stream's shard.
 func (s *Service) isConfirmed(stream replication.StreamID, slot replication.Slot) bool {
 	return s.machine.GetSlotState(stream, slot) == replication.SlotSaved && !s.machine.IsUnconfirmed(stream, slot)
 }
@@ -121,8 +111,8 @@ func (s *Service) isConfirmed(stream replication.StreamID, slot replication.Slot
 // It never blocks, so on a busy node only a later call returns true.
 func (o *Origin) IsSlotLost(track media.Track, index uint64) bool {
 	slot := replication.Slot{Index: index, Track: track}
-	o.submit(func(s *Service) {
-		if s.machine.GetSlotState(o.stream, slot) == replication.SlotLost {
+	o.submit(func() {
+		if o.service.machine.GetSlotState(o.stream, slot) == replication.SlotLost {
 			o.lostSlots.Store(slot, struct{}{})
 		}
 	})
@@ -149,32 +139,32 @@ func (o *Origin) Append(part media.Part) {
 			entry, record.EndsShow = &decoded.Entry, decoded.Entry.EndOfShow
 		}
 	}
-	o.submit(func(s *Service) {
+	o.submit(func() {
 		if entry != nil {
 			o.renditions = stage.ListRenditions(entry)
-			o.streamedTracks.Store(uint32(s.streaming.ListStreamedTracks(o.stream)))
+			o.streamedTracks.Store(uint32(o.shard.streaming.ListStreamedTracks(o.stream)))
 		}
 		record.Rank = replication.RankTrack(slot.Track, o.renditions)
-		if !s.machine.Append(o.stream, o.epoch, record) {
-			s.metrics.refusedParts.Inc()
+		if !o.service.machine.Append(o.stream, o.epoch, record) {
+			o.service.metrics.refusedParts.Inc()
 		}
 	})
 }
 
 // OnSaved sets the function that is called for each slot that becomes saved from
-// now on, inherited ones included. It runs under the service's mutex, and must neither block nor call the service.
+// now on, inherited ones included. It runs under the lock of the channel's shard, and must neither block nor call the service.
 func (o *Origin) OnSaved(callback func(media.SaveNotice)) { o.onSaved.Store(&callback) }
 
 // SetReachable names the other replicas that the host can reach, best first. The origin prefers them as successors.
 func (o *Origin) SetReachable(nodes []string) {
-	o.submit(func(s *Service) {
+	o.submit(func() {
 		home := ""
 		for _, name := range nodes {
-			if node, _ := s.env.Directory.Members().FindNode(name); s.isCurrent(o.stream) && node.Region == s.channels[o.Channel()].Region && !node.Draining {
+			if node, _ := o.service.env.Directory.Members().FindNode(name); o.service.isCurrent(o.stream) && node.Region == o.service.channels[o.Channel()].Region && !node.Draining {
 				home = name
 			}
 		}
-		s.machine.SetReachable(o.stream, nodes, home)
+		o.service.machine.SetReachable(o.stream, nodes, home)
 	})
 }
 
@@ -195,9 +185,9 @@ func (o *Origin) TakeAudioBacklogCredit(requestedBytes int) (grantedBytes int) {
 }
 
 func (o *Origin) takeCredit(requestedBytes int, take func(*replication.Machine, replication.StreamID, int) int) (grantedBytes int) {
-	o.submit(func(s *Service) {
+	o.submit(func() {
 		if missingBytes := requestedBytes - int(o.backlogCreditBytes.Load()); missingBytes > 0 {
-			o.backlogCreditBytes.Add(int64(take(s.machine, o.stream, missingBytes)))
+			o.backlogCreditBytes.Add(int64(take(o.service.machine, o.stream, missingBytes)))
 		}
 	})
 	grantedBytes = min(int(o.backlogCreditBytes.Load()), requestedBytes)
@@ -207,13 +197,13 @@ func (o *Origin) takeCredit(requestedBytes int, take func(*replication.Machine, 
 
 // HandOver asks the replica called node to become the origin. If it does, Done is closed.
 func (o *Origin) HandOver(node string) {
-	o.withLock(func(s *Service) { s.machine.HandOver(o.stream, node) })
+	o.withLock(func() { o.service.machine.HandOver(o.stream, node) })
 }
 
 // Release lets any replica become the origin. Parts that were appended are still saved.
 func (o *Origin) Release() {
-	o.withLock(func(s *Service) {
-		s.machine.Release(o.stream)
-		s.closeOrigin(o)
+	o.withLock(func() {
+		o.service.machine.Release(o.stream)
+		o.service.closeOrigin(o)
 	})
 }

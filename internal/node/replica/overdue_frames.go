@@ -34,17 +34,18 @@ func (s *Service) SetFrameSaver(saver FrameSaver) { s.saveFrames = saver }
 func (s *Service) saveOverdueFrames(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	// Service.mutex guards isRunning.
-	isRunning := map[replication.StreamID]bool{}
+	// runningStreams has the replication.StreamID of each worker.
+	var runningStreams sync.Map
 	slots := make(chan struct{}, maxOverdueStreams)
 	periodic.Run(ctx, overdueInterval, func() {
-		s.lock()
-		defer s.unlock()
-		for _, stream := range s.streaming.ListOverdueStreams() {
-			if isRunning[stream] {
+		var streams []replication.StreamID
+		for _, shard := range s.shards {
+			shard.call(func() { streams = append(streams, shard.streaming.ListOverdueStreams()...) })
+		}
+		for _, stream := range streams {
+			if _, isRunning := runningStreams.LoadOrStore(stream, nil); isRunning {
 				continue
 			}
-			isRunning[stream] = true
 			workers.Go(func() {
 				slots <- struct{}{}
 				age := s.saveOverdueChunks(ctx, stream)
@@ -53,21 +54,20 @@ func (s *Service) saveOverdueFrames(ctx context.Context) {
 				case <-time.After(min(age/4, maxOverdueInterval)):
 				case <-ctx.Done():
 				}
-				s.submit(func() { delete(isRunning, stream) })
+				runningStreams.Delete(stream)
 			})
 		}
 	})
 }
 
 // HasUnsettledChunks reports whether this node's chunk log has frames of channel that it does not know to be saved.
-func (s *Service) HasUnsettledChunks(channel string) bool {
-	s.lock()
-	defer s.unlock()
-	return s.streaming.HasLoggedChunks(channel)
+func (s *Service) HasUnsettledChunks(channel string) (hasChunks bool) {
+	s.call(channel, func() { hasChunks = s.findShard(channel).streaming.HasLoggedChunks(channel) })
+	return hasChunks
 }
 
 func (s *Service) listOverdueChunks(stream replication.StreamID) (chunks []*media.SourceChunk) {
-	s.call(func() { chunks = s.streaming.ListOverdueChunks(stream) })
+	s.call(stream.Channel, func() { chunks = s.findShard(stream.Channel).streaming.ListOverdueChunks(stream) })
 	return chunks
 }
 
@@ -91,9 +91,9 @@ func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.Stre
 }
 
 func (s *Service) settleChunks(stream replication.StreamID, chunks []*media.SourceChunk) {
-	s.call(func() {
+	s.call(stream.Channel, func() {
 		for _, chunk := range chunks {
-			s.streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
+			s.findShard(stream.Channel).streaming.Settle(stream, chunk.Session, chunk.Track, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()})
 		}
 	})
 }
@@ -112,14 +112,14 @@ func (s *Service) settleFromLog(stream replication.StreamID, chunks []*media.Sou
 }
 
 func (s *Service) settleEntry(stream replication.StreamID, entry *media.IndexEntry) {
-	s.call(func() {
+	s.call(stream.Channel, func() {
 		for _, trackEntry := range entry.Tracks {
 			slot := replication.Slot{Index: entry.Index}
 			if trackEntry.Track.IsVideo() {
 				slot.Track = trackEntry.Track
 			}
 			if s.isConfirmed(stream, slot) {
-				s.streaming.Settle(stream, entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
+				s.findShard(stream.Channel).streaming.Settle(stream, entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
 			}
 		}
 	})

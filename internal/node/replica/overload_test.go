@@ -72,14 +72,14 @@ func TestCallRunsOnceAfterTheActionsSubmittedBeforeIt(t *testing.T) {
 	f := newFixture(t, func(*config.Node) {}, "a", "b", "c")
 	// No goroutine of a stopped service runs the queue.
 	f.cluster.Stop("a")
-	service := f.services["a"]
+	shard := f.services["a"].findShard(testChannel)
 	var callers sync.WaitGroup
 	for range 50 {
 		callers.Go(func() {
 			count := 0
 			for expected := 2; expected <= 400; expected += 2 {
-				service.submit(func() { count++ })
-				service.call(func() { count++ })
+				shard.submit(action{run: func() { count++ }})
+				shard.call(func() { count++ })
 				assert.Equal(t, expected, count)
 			}
 		})

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxInlineTime is the time for the actions of all shards in one tick up to which waking a shard's goroutine costs more than it gains.
+const maxInlineTime = tickInterval / 3
+
 // meterEpoch is the origin of the times in a queueMeter, in which 0 means none.
 var meterEpoch = time.Now().Add(-time.Second)
 
@@ -27,8 +30,13 @@ func (m *queueMeter) markQueued() { m.queuedAt.Store(readMeterClock()) }
 func (m *queueMeter) startBatch() {
 	m.batchQueuedAt.Store(m.queuedAt.Load())
 	m.queuedAt.Store(0)
-	m.batchStartedAt.Store(readMeterClock())
+	m.startWork()
 }
+
+// startWork records the start of a batch that has not waited.
+func (m *queueMeter) startWork() { m.batchStartedAt.Store(readMeterClock()) }
+
+func (m *queueMeter) hasQueuedItems() bool { return m.queuedAt.Load() != 0 }
 
 func (m *queueMeter) finishBatch() {
 	if startedAt := m.batchStartedAt.Swap(0); startedAt != 0 {
@@ -54,13 +62,23 @@ func (m *queueMeter) takeBusyTime() time.Duration {
 	return time.Duration(m.busyTime.Swap(0))
 }
 
-// measureQueueDelay returns the age of the oldest live work that waits for s.mutex or for the observers.
-func (s *Service) measureQueueDelay() time.Duration {
-	return max(s.queue.meter.measureDelay(), s.eventQueue.meter.measureDelay())
+// measureQueueDelay returns the age of the oldest live work that waits for the lock of a shard or for the observers.
+func (s *Service) measureQueueDelay() (delay time.Duration) {
+	for _, shard := range s.shards {
+		delay = max(delay, shard.queue.meter.measureDelay(), shard.eventQueue.meter.measureDelay())
+	}
+	return delay
 }
 
-// measureBusyTime returns a value for replication.NodeState.BusyTime. Only tick calls it.
+// measureBusyTime returns a value for replication.NodeState.BusyTime, and updates s.needsParallelism. Only tick calls it.
 func (s *Service) measureBusyTime() time.Duration {
-	s.busyTime += max(s.queue.meter.takeBusyTime(), s.eventQueue.meter.takeBusyTime())
+	var busiest, total time.Duration
+	exclusiveTime := s.exclusiveMeter.takeBusyTime()
+	for _, shard := range s.shards {
+		actionTime := shard.queue.meter.takeBusyTime()
+		busiest, total = max(busiest, exclusiveTime+actionTime, shard.eventQueue.meter.takeBusyTime()), total+actionTime
+	}
+	s.needsParallelism.Store(len(s.shards) > 1 && total > maxInlineTime)
+	s.busyTime += busiest
 	return s.busyTime
 }

@@ -126,7 +126,7 @@ func (r *rangeSender) serveRange(ctx context.Context, request *rangeRead) {
 	for _, key := range suspects {
 		_, _ = service.readStore(key) // It starts the repair of a damaged part.
 	}
-	service.submit(func() { service.machine.OnRangeRead(request.cost) })
+	service.findShard(request.Stream.Channel).submit(action{run: func() { service.machine.OnRangeRead(request.cost) }})
 
 	target.sendMutex.Lock()
 	defer target.sendMutex.Unlock()

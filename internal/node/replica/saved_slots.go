@@ -15,7 +15,7 @@ type SavedSlots struct {
 // ReadSavedSlots returns the snapshot from index first to before end. It waits for the service once.
 func (o *Origin) ReadSavedSlots(first, end uint64) *SavedSlots {
 	saved := &SavedSlots{origin: o, first: first, tracks: make([]media.TrackSet, end-first)}
-	o.service.call(func() {
+	o.shard.call(func() {
 		for offset := range saved.tracks {
 			for track := range media.Track(media.TrackCount) {
 				if o.service.isConfirmed(o.stream, replication.Slot{Index: first + uint64(offset), Track: track}) {

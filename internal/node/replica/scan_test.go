@@ -23,7 +23,7 @@ func (f *fixture) saveEntriesAt(origin *Origin, start time.Time, count int) (ind
 		require.NoError(f, err)
 		record.Entry.CaptureTime = start.Add(time.Duration(offset) * record.Entry.Duration)
 		entry := replication.NewRecord(replication.Slot{Index: record.Entry.Index}, record.Encode(), record.Entry.CaptureTime.UnixMilli())
-		origin.withLock(func(s *Service) { s.machine.Append(origin.stream, origin.epoch, entry) })
+		origin.withLock(func() { origin.service.machine.Append(origin.stream, origin.epoch, entry) })
 		indexes = append(indexes, entry.Index)
 	}
 	f.waitUntil(func() bool { return origin.IsSaved(media.TrackIndex, indexes[count-1]) })

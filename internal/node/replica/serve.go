@@ -71,11 +71,11 @@ func (s *Service) serveReads() {
 }
 
 func (s *Service) handleRange(_ context.Context, caller string, request rangeRequest) (answer indexRange, err error) {
-	s.call(func() { answer = s.describeRange(caller, request) })
+	s.call(request.Channel, func() { answer = s.describeRange(caller, request) })
 	return answer, nil
 }
 
-// describeRange requires s.mutex.
+// describeRange requires the lock of the channel's shard.
 func (s *Service) describeRange(caller string, request rangeRequest) indexRange {
 	stream := replication.StreamID{Channel: request.Channel, Generation: request.Generation}
 	latest, _ := s.findCurrentStream(request.Channel)
@@ -106,7 +106,7 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	}
 	var state replication.SlotState
 	var version uint64
-	s.call(func() { state, version = s.describeSlot(key, reader.Len() > 0) })
+	s.call(key.Channel, func() { state, version = s.describeSlot(key, reader.Len() > 0) })
 	response := binary.AppendUvarint([]byte{byte(state)}, version)
 	if state == slotUnsaved {
 		record, err := s.readStore(key)
@@ -124,7 +124,7 @@ func (s *Service) handleRead(_ context.Context, _ string, request []byte) ([]byt
 	return response, nil
 }
 
-// describeSlot returns the state and the version for a response of readMethod. It requires s.mutex.
+// describeSlot returns the state and the version for a response of readMethod. It requires the lock of the channel's shard.
 func (s *Service) describeSlot(key media.PartKey, isExtended bool) (replication.SlotState, uint64) {
 	stream, slot := replication.SplitKey(key)
 	state, status := s.machine.GetSlotState(stream, slot), s.machine.GetStatus(stream)
@@ -143,13 +143,13 @@ func (s *Service) describeSlot(key media.PartKey, isExtended bool) (replication.
 }
 
 func (s *Service) getSlotState(key media.PartKey) (state replication.SlotState) {
-	s.call(func() { state = s.machine.GetSlotState(replication.SplitKey(key)) })
+	s.call(key.Channel, func() { state = s.machine.GetSlotState(replication.SplitKey(key)) })
 	return state
 }
 
 func (s *Service) getConfirmation(key media.PartKey) (isWithheld, isProvisional bool) {
 	stream, slot := replication.SplitKey(key)
-	s.call(func() {
+	s.call(key.Channel, func() {
 		isWithheld, isProvisional = s.machine.IsWithheld(stream, slot), s.machine.IsProvisional(stream, slot)
 	})
 	return isWithheld, isProvisional

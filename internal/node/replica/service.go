@@ -45,7 +45,7 @@ type Registry interface {
 }
 
 // Observer receives the live parts of every channel that this node replicates.
-// Calls come from one goroutine and must not block. An observer that falls far behind misses chunks first, and entries last.
+// The calls for one channel come from one goroutine, and must not block. An observer that falls far behind misses chunks first, and entries last.
 type Observer interface {
 	// GetChunkDemand returns the tracks of channel that the observer needs as chunks. It is called after each entry and audio chunk.
 	GetChunkDemand(channel string) media.TrackSet
@@ -74,8 +74,6 @@ type Service struct {
 	saveFrames FrameSaver
 	// getExpiryHold is the argument of SetExpiryHold, or nil.
 	getExpiryHold func() (from time.Time, isHeld bool)
-	// demands has the tracks of each channel that an observer needs as chunks, if any. Only dispatchEvents uses it.
-	demands map[string]media.TrackSet
 	// getLag returns the event-loop lag of any node, also of this one.
 	getLag func(name string) time.Duration
 	// getPeer and getDiskHealth return the state of a link and of the store.
@@ -92,14 +90,18 @@ type Service struct {
 	isHandoverDue atomic.Bool
 	background    *backgroundSender
 	ranges        *rangeSender
-	eventQueue    eventQueue
-	queue         actionQueue
+	shards        []*shard
+	// needsParallelism is true while the shards together have more work than a link's or a log's goroutine should take on.
+	needsParallelism atomic.Bool
+	// exclusiveMeter measures the time between lock and unlock.
+	exclusiveMeter queueMeter
 	// baselineChannels is true for the channels that listed this node when hasBaseline was set.
 	baselineChannels atomic.Pointer[map[string]bool]
 
-	mutex     sync.Mutex // guards the fields below; use submit, call, or lock and unlock
-	machine   *replication.Machine
-	streaming *streaming.Machine
+	// mutex guards the fields below. To write them, use lock and unlock. The lock of any shard allows reads,
+	// and those calls of machine that name one stream of that shard.
+	mutex   sync.RWMutex
+	machine *replication.Machine
 	// isChannelRepaired is the argument of SetRepairCheck.
 	isChannelRepaired func(channel string) bool
 	// channels has the last applied record of each channel that lists this node or has a stream here.
@@ -117,13 +119,8 @@ type Service struct {
 	streamCount        int
 	sharedStreamCounts map[string]int
 	silences           map[string]silence
-	origins            map[string]*Origin
 	// senders has the nodes from which this process has had a replication message.
-	senders map[string]bool
-	// voterRevisions has the newest revision of each channel's record that a vote for this node has named.
-	voterRevisions map[string]int64
-	// waiters has a channel to close at the next status change of each channel.
-	waiters    map[string]chan struct{}
+	senders    map[string]bool
 	isStopping bool
 	// wasDiskSlow is Health.TooSlowForChunks at the last tick, and refusesChunks is true if it was so at the one before too.
 	wasDiskSlow, refusesChunks bool
@@ -134,25 +131,28 @@ type Service struct {
 	holds  expiryHolds
 	// isExpiryHeld reports that holds.own keeps parts beyond their retention.
 	isExpiryHeld bool
-	pendingEffects
 }
 
 // New opens the part log. With a nil registry, replica sets and generations never change.
 func New(env *service.Environment, registry Registry) (*Service, error) {
+	return newService(env, registry, chooseShardCount(threads.GetLimit()))
+}
+
+func newService(env *service.Environment, registry Registry, shardCount int) (*Service, error) {
 	s := &Service{
 		env: env, registry: registry, startedAt: time.Now(), onOrigin: func(*Origin) {}, isChannelRepaired: func(string) bool { return true },
-		eventQueue: eventQueue{wake: make(chan struct{}, 1)}, queue: actionQueue{wake: make(chan struct{}, 1)},
 		channels: map[string]*cluster.Channel{}, sharedStreamCounts: map[string]int{}, silences: map[string]silence{},
-		origins: map[string]*Origin{}, senders: map[string]bool{}, voterRevisions: map[string]int64{}, waiters: map[string]chan struct{}{},
-		otherChannels: map[string]appliedVersion{}, holds: expiryHolds{peers: map[string]peerHold{}},
-		demands: map[string]media.TrackSet{}, pendingEffects: pendingEffects{outbox: replication.NewOutbox(env.Transport)},
+		senders: map[string]bool{}, otherChannels: map[string]appliedVersion{}, holds: expiryHolds{peers: map[string]peerHold{}},
 	}
 	s.getLag = func(name string) time.Duration { return env.Transport.Peer(name).PeerLag }
 	s.readCPUTime, s.readBusyTime = threads.ReadCPUTime, s.measureBusyTime
 	s.videoCutoff.Store(math.Float64bits(float64(replication.NoCutoff)))
 	s.background = newBackgroundSender(s)
 	s.metrics, s.machine = newMetrics(s), replication.NewMachine(env.Self.Name, rand.Uint64(), (*effects)(s))
-	s.ranges, s.eventQueue.droppedEvents = newRangeSender(s), s.metrics.droppedEvents
+	for range shardCount {
+		s.shards = append(s.shards, newShard(s))
+	}
+	s.ranges = newRangeSender(s)
 	s.machine.SetRangeSender(s.ranges)
 	var err error
 	s.store, err = store.Open(store.Options{
@@ -162,8 +162,7 @@ func New(env *service.Environment, registry Registry) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the part log: %w", err)
 	}
-	s.streaming = streaming.NewMachine(s.machine, (*streamingEffects)(s))
-	if err := s.store.ReplayChunks(s.streaming.Restore); err != nil {
+	if err := s.store.ReplayChunks(s.restoreChunk); err != nil {
 		return nil, fmt.Errorf("read the chunk log: %w", err)
 	}
 	s.getPeer, s.getDiskHealth = env.Transport.Peer, s.store.GetHealth
@@ -212,7 +211,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.store.Run(ctx, s.handleFlush) })
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { s.env.Directory.Watch(ctx, s.applyUpdate) },
-		func(ctx context.Context) { periodic.Run(ctx, tickInterval, func() { s.call(s.tick) }) },
+		func(ctx context.Context) { periodic.Run(ctx, tickInterval, s.tick) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.expire(ctx) }) },
 		func(ctx context.Context) { periodic.Run(ctx, expiryInterval, func() { s.fetchPeerHolds(ctx) }) },
 		func(ctx context.Context) {
@@ -225,21 +224,36 @@ func (s *Service) Run(ctx context.Context) error {
 		func(ctx context.Context) {
 			periodic.Run(ctx, maintenanceInterval, func() { s.releaseUnlistedStreams(ctx) })
 		},
-		s.dispatchEvents, s.serveActions, s.background.run, s.ranges.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore, s.saveOverdueFrames,
+		s.background.run, s.ranges.run, s.maintainReplicaSets, s.followPeerCutoffs, s.scrubStore, s.saveOverdueFrames,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
+	}
+	for _, shard := range s.shards {
+		group.Go(func() error { shard.serveActions(ctx); return nil })
+		group.Go(func() error { shard.dispatchEvents(ctx); return nil })
 	}
 	err := group.Wait()
 	s.lock()
 	defer s.unlock()
-	for _, origin := range s.origins {
+	for _, origin := range s.listOrigins() {
 		s.closeOrigin(origin)
 	}
 	return err
 }
 
-// tick requires s.mutex.
 func (s *Service) tick() {
+	s.tickMachine()
+	for _, shard := range s.shards {
+		// A shard with a full queue must not delay the node's reaction to it.
+		if next := (action{run: shard.tickStreaming}); !shard.tryRun(next) {
+			shard.enqueue(next)
+		}
+	}
+}
+
+func (s *Service) tickMachine() {
+	s.lock()
+	defer s.unlock()
 	health, cpuTime, busyTime := s.getDiskHealth(), s.readCPUTime(), s.readBusyTime()
 	self, _ := s.env.Directory.Members().FindNode(s.env.Self.Name)
 	s.updatePeers()
@@ -251,23 +265,10 @@ func (s *Service) tick() {
 		Starvation: s.env.Transport.GetStarvation(), CPUTime: cpuTime, BusyTime: busyTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
-	s.streaming.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))
 	s.ranges.limiter.SetLimit(rate.Limit(s.machine.GetRepairRate()))
 	s.videoCutoff.Store(math.Float64bits(float64(s.machine.GetCutoff())))
 	s.batchedShare.Store(math.Float64bits(float64(s.machine.GetBatchedShare())))
-}
-
-func (s *Service) handleFlush(writes []replication.Write) {
-	s.call(func() {
-		if last := &writes[len(writes)-1]; last.Kind == replication.WriteChunk {
-			s.streaming.OnFlushed(uint64(last.Time))
-			return
-		}
-		for position := range writes {
-			s.machine.OnFlushed(writes[position])
-		}
-	})
 }
 
 func (s *Service) expire(ctx context.Context) {
@@ -284,15 +285,12 @@ func (s *Service) expire(ctx context.Context) {
 	}
 	s.machine.Expire(cutoff)
 	s.machine.ExpireByAge(time.Since(s.startedAt), retention, s.getExpiryStep())
-	firstNeededChunk := s.streaming.FindFirstNeeded(s.store.GetNextChunkSequence())
 	s.unlock()
-	if err := errors.Join(s.store.ExpireChunks(firstNeededChunk), s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
+	if err := errors.Join(s.store.ExpireChunks(s.findFirstNeededChunk()), s.store.Expire(cutoff), s.store.ExpireByAge(clusterTime, retention+s.getExpiryStep(), s.expireWrite)); err != nil {
 		s.env.Logger.Error("retention failed", "error", err)
 	}
 }
 
 func (s *Service) expireWrite(write replication.Write) {
-	s.lock()
-	defer s.unlock()
-	s.machine.ExpireWrite(write)
+	s.call(write.Stream.Channel, func() { s.machine.ExpireWrite(write) })
 }

@@ -17,28 +17,29 @@ func (o *Origin) AppendChunks(chunks []*media.SourceChunk) {
 	for _, chunk := range chunks {
 		chunk.Epoch = o.Epoch()
 	}
-	o.submit(func(s *Service) { s.streaming.AppendChunks(chunks, o.renditions) })
+	o.submit(func() { o.shard.streaming.AppendChunks(chunks, o.renditions) })
 }
 
-func (s *Service) handleStreamingMessage(from string, header, payload []byte) {
-	s.submit(func() {
-		if err := s.streaming.Receive(from, header, payload); err != nil {
-			s.metrics.invalidMessages.Inc()
-		}
-		// Replication's effects call the streaming machine, so its proposals wait until that has returned.
-		for _, rebuilt := range s.rebuiltMessages {
-			s.receiveMessages(rebuilt.from, rebuilt.header, rebuilt.payload)
-		}
-		clear(s.rebuiltMessages)
-		s.rebuiltMessages = s.rebuiltMessages[:0]
-	})
+func (s *shard) tickStreaming() { s.streaming.Tick(time.Since(s.service.startedAt)) }
+
+func (s *Service) restoreChunk(sequence uint64, encoded []byte) error {
+	return s.findShard(string(media.GetChunkChannel(encoded))).streaming.Restore(sequence, encoded)
+}
+
+// findFirstNeededChunk returns the sequence below which the chunk log may delete its writes.
+func (s *Service) findFirstNeededChunk() uint64 {
+	first := s.store.GetNextChunkSequence()
+	for _, shard := range s.shards {
+		shard.call(func() { first = shard.streaming.FindFirstNeeded(first) })
+	}
+	return first
 }
 
 // renewDemand passes a change of the observers' demand for stream to the streaming
 // machine, and any demand if isDue is true. Only dispatchEvents calls it.
-func (s *Service) renewDemand(stream replication.StreamID, isDue bool) {
+func (s *shard) renewDemand(stream replication.StreamID, isDue bool) {
 	var tracks media.TrackSet
-	for _, observer := range s.observers {
+	for _, observer := range s.service.observers {
 		tracks |= observer.GetChunkDemand(stream.Channel)
 	}
 	if tracks == s.demands[stream.Channel] && (tracks == 0 || !isDue) {
@@ -47,31 +48,28 @@ func (s *Service) renewDemand(stream replication.StreamID, isDue bool) {
 	if s.demands[stream.Channel] = tracks; tracks == 0 {
 		delete(s.demands, stream.Channel)
 	}
-	s.submit(func() { s.streaming.SetDemand(stream, tracks) })
+	s.submitShared(func() { s.streaming.SetDemand(stream, tracks) })
 }
 
-type rebuiltMessage struct {
-	from            string
-	header, payload []byte
+// streamingEffects is a shard as streaming.Effects. Its methods run under the shard's lock.
+type streamingEffects shard
+
+func (e *streamingEffects) Send(to string, message link.Message) {
+	e.service.env.Transport.Send(to, message)
 }
 
-// streamingEffects is a Service as streaming.Effects. Its methods run with Service.mutex held.
-type streamingEffects Service
-
-func (e *streamingEffects) Send(to string, message link.Message) { e.env.Transport.Send(to, message) }
-
-func (e *streamingEffects) Now() time.Time { return e.env.Transport.Now() }
+func (e *streamingEffects) Now() time.Time { return e.service.env.Transport.Now() }
 
 func (e *streamingEffects) Write(encoded []byte) (sequence uint64) {
-	if e.refusesChunks {
+	if e.service.refusesChunks {
 		return 0
 	}
-	return e.store.EnqueueChunk(encoded)
+	return e.service.store.EnqueueChunk(encoded)
 }
 
 func (e *streamingEffects) Deliver(from string, header, payload []byte) {
-	e.metrics.rebuiltParts.Inc()
-	e.rebuiltMessages = append(e.rebuiltMessages, rebuiltMessage{from, header, payload})
+	e.service.metrics.rebuiltParts.Inc()
+	e.rebuiltMessages = append(e.rebuiltMessages, linkMessage{from, header, payload})
 }
 
 func (e *streamingEffects) OnDemand(stream replication.StreamID, tracks media.TrackSet) {
@@ -81,7 +79,7 @@ func (e *streamingEffects) OnDemand(stream replication.StreamID, tracks media.Tr
 }
 
 func (e *streamingEffects) OnChunk(chunk *media.Chunk) {
-	e.metrics.observeChunk(chunk, e.Now())
+	e.service.metrics.observeChunk(chunk, e.Now())
 	e.events = append(e.events, event{kind: eventChunk, chunk: chunk})
 }
 

@@ -80,7 +80,7 @@ func (o *Origin) readRecords(first, end uint64, requiredCount int, timeout time.
 		return o.stream.Key(replication.Slot{Index: first + uint64(position)})
 	}
 	isSaved := make([]bool, len(records))
-	o.service.call(func() {
+	o.shard.call(func() {
 		for position := range isSaved {
 			isSaved[position] = o.service.machine.GetSlotState(replication.SplitKey(getKey(position))) == replication.SlotSaved
 		}

@@ -23,9 +23,7 @@ func (s *Service) resolveUncommitted() {
 		}
 		record, err := media.DecodeIndexRecord(payload)
 		isDetermined := err == nil && isSlotDetermined(record, key.Track)
-		s.lock()
-		s.machine.ResolveUncommitted(key, isDetermined)
-		s.unlock()
+		s.call(key.Channel, func() { s.machine.ResolveUncommitted(key, isDetermined) })
 	}
 }
 
