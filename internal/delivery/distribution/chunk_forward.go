@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/network/transport"
 )
 
 const (
@@ -56,7 +55,7 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 		length += maxAudioGroupExcess
 	}
 	unsent := sub.listForwardable(make([]*heldChunk, 0, 16), track)
-	if !isCompleteGroup(unsent, length) {
+	if len(unsent) == 0 || !isCompleteGroup(unsent[0], unsent[len(unsent)-1], length) {
 		return
 	}
 	index := max(s.window.newestSaved, 1)
@@ -85,14 +84,14 @@ func (sub *subscriber) listForwardable(unsent []*heldChunk, track media.Track) [
 	return unsent
 }
 
-// isCompleteGroup reports whether chunks, which are consecutive, span length.
-func isCompleteGroup(chunks []*heldChunk, length time.Duration) bool {
-	return len(chunks) > 0 && (length == 0 || chunks[len(chunks)-1].End()-chunks[0].Start() >= length-groupTolerance)
+// isCompleteGroup reports whether the consecutive chunks from first to last span length.
+func isCompleteGroup(first, last *heldChunk, length time.Duration) bool {
+	return length == 0 || last.chunk.End()-first.chunk.Start() >= length-groupTolerance
 }
 
-func (sub *subscriber) appendUnsent(unsent, chunks []*heldChunk) []*heldChunk {
-	for _, held := range chunks {
-		if held.recipients&sub.chunks.bit == 0 {
+func (sub *subscriber) appendUnsent(unsent []*heldChunk, chunks []heldChunk) []*heldChunk {
+	for position := range chunks {
+		if held := &chunks[position]; held.recipients&sub.chunks.bit == 0 {
 			unsent = append(unsent, held)
 		}
 	}
@@ -108,64 +107,25 @@ func (sub *subscriber) listMissingChunks(r *row, track media.Track) (missing []*
 	}
 	// Notices release chunks sooner than their part.
 	awaitsNotices := !r.isSaved(track) && sub.isStreaming(part.Track)
-	chunks := sub.stream.chunks[part.Track].findPart(part)
+	chunks := sub.stream.chunks[part.Track].findPart(part.getSpan())
 	missing = sub.appendUnsent(nil, chunks)
 	// A chunk that the previous part shares does not count, or each part would bring the start of the next one.
-	return missing, chunks != nil && (awaitsNotices || len(missing) == 0 || slices.ContainsFunc(chunks, func(held *heldChunk) bool {
-		return held.FirstFrame >= part.FirstFrame && held.recipients&sub.chunks.bit != 0
+	return missing, chunks != nil && (awaitsNotices || len(missing) == 0 || slices.ContainsFunc(chunks, func(held heldChunk) bool {
+		return held.first >= part.FirstFrame && held.recipients&sub.chunks.bit != 0
 	}))
 }
 
-// chunkMessage is chunks of one track that travel together, with the priority of the part at index.
-type chunkMessage struct {
-	subscriber *subscriber
-	chunks     []*heldChunk
-	index      uint64
-	// isRetry is set for the second and last attempt.
-	isRetry bool
-}
-
-// sendChunks returns false if the link refuses chunks.
+// sendChunks sends chunks of one track together, with the priority of the part at index. It returns false if the link refuses them.
 func (sub *subscriber) sendChunks(chunks []*heldChunk, index uint64) bool {
-	return (&chunkMessage{subscriber: sub, chunks: slices.Clone(chunks), index: index}).send()
-}
-
-func (m *chunkMessage) send() bool {
-	sub, track := m.subscriber, m.chunks[0].Track
-	s, message, reportDrop := sub.stream, transport.Message{Class: sub.getNoticeClass(), Deadline: sub.stream.now.Add(audioLifetime)}, sub.peer.audioDrops.onDrop
-	if track.IsVideo() {
-		message, reportDrop = newVideoMessage(sub.getPriority(track, m.index), s.now), sub.getVideoDropHandler(track, m.index)
+	if sub.peer.relay == nil {
+		return sub.offerChunks(chunks, index, false)
 	}
-	message.Header, message.Payload = encodeChunks(m.chunks, !sub.peer.verdict.Load().hasAmpleCapacity(s.now), s.now)
-	message.OnDrop = func() {
-		if reportDrop(); !m.isRetry {
-			s.hub.changes.push(m)
-		}
-	}
-	if !sub.peer.offerItems(message, itemChunk) {
-		return false
-	}
-	for _, held := range m.chunks {
-		held.recipients |= sub.chunks.bit
+	for position, held := range chunks {
+		outgoing := newChunkItem(held, false, position < len(chunks)-1)
+		outgoing.channel, held.recipients = sub.stream.name, held.recipients|sub.chunks.bit
+		sub.peer.passLocally(&outgoing, sub.stream.now)
 	}
 	return true
-}
-
-// apply sends a message again that the link has dropped, as it does with a lost connection. The subscriber
-// would otherwise wait for the part and then fetch it. Nothing is repeated that was late or lacked capacity.
-func (m *chunkMessage) apply() {
-	sub, s := m.subscriber, m.subscriber.stream
-	s.lock(s.hub.Network.Now())
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.subscribers, sub) {
-		return
-	}
-	for _, held := range m.chunks {
-		held.recipients &^= sub.chunks.bit
-	}
-	if s.now.Sub(m.chunks[0].receivedAt) < stallTimeout && sub.isStreaming(m.chunks[0].Track) {
-		(&chunkMessage{subscriber: sub, chunks: m.chunks, index: m.index, isRetry: true}).send()
-	}
 }
 
 // forgetChunks frees the subscriber's bit when it leaves.
@@ -173,35 +133,8 @@ func (sub *subscriber) forgetChunks() {
 	s := sub.stream
 	s.recipientBits &^= sub.chunks.bit
 	for track := range s.chunks {
-		for _, held := range s.chunks[track].chunks {
-			held.recipients &^= sub.chunks.bit
+		for position := range s.chunks[track].chunks {
+			s.chunks[track].chunks[position].recipients &^= sub.chunks.bit
 		}
 	}
-}
-
-// encodeChunks returns a message with an itemChunk for each of chunks. The last one's payload is not copied.
-// isEnding sets media.Chunk.IsEnding in all of them.
-func encodeChunks(chunks []*heldChunk, isEnding bool, now time.Time) (header, payload []byte) {
-	const chunkHeaderSize = 80
-	last, size := len(chunks)-1, 0
-	for _, held := range chunks {
-		size += chunkHeaderSize + len(held.Channel) + len(held.Payload)
-	}
-	header = newItemHeader(now, size-len(chunks[last].Payload))
-	for position, held := range chunks {
-		outgoing := item{itemType: itemChunk, chunk: held.Chunk, payload: held.Payload}
-		if isEnding {
-			outgoing.chunk = new(*held.Chunk)
-			outgoing.chunk.IsEnding = true
-		}
-		if held.isSaved {
-			outgoing.flags = flagSaved
-		}
-		if position == last {
-			return outgoing.appendWithoutPayload(header), held.Payload
-		}
-		outgoing.flags |= flagContinued
-		header = outgoing.appendTo(header)
-	}
-	return header, nil
 }

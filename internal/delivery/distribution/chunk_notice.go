@@ -22,13 +22,12 @@ func (s *stream) putChunkNotice(notice *media.ChunkNotice) {
 		}
 		named = named.With(media.Track(track))
 		frameCount := uint64(0)
-		for _, held := range s.chunks[track].chunks {
-			if !notice.Covers(held.Chunk) {
-				continue
-			}
-			if frameCount += uint64(held.FrameCount); !held.isSaved {
+		covered := s.chunks[track].listWithin(frameSpan{notice.Epoch, notice.Session, frames.First, frames.End})
+		for position := range covered {
+			held := &covered[position]
+			if frameCount += held.end - held.first; !held.isSaved {
 				held.isSaved, saved, recipients = true, saved.With(media.Track(track)), recipients|held.recipients
-				s.isChunkSaveSlow = s.now.Sub(held.receivedAt) > slowNoticeDelay
+				s.isChunkSaveSlow = held.getAge(s.now) > slowNoticeDelay
 			}
 		}
 		hasMissingChunk = hasMissingChunk || frameCount < frames.End-frames.First && s.need.streamed.Contains(media.Track(track))
@@ -63,7 +62,10 @@ func (sub *subscriber) sendsChunksEarly() bool {
 }
 
 func (sub *subscriber) sendChunkNotice(notice *media.ChunkNotice) {
-	now, outgoing := sub.stream.now, item{itemType: itemChunkNotice, chunkNotice: notice}
+	now, outgoing := sub.stream.now, item{itemType: itemChunkNotice, channel: sub.stream.name, chunkNotice: notice}
+	if sub.peer.passLocally(&outgoing, now) {
+		return
+	}
 	message := transport.Message{Class: sub.getNoticeClass(), Header: outgoing.appendTo(newItemHeader(now, 64+len(notice.Channel))), Deadline: now.Add(videoLifetime)}
 	sub.peer.offerItems(message, itemChunkNotice)
 }

@@ -49,7 +49,7 @@ func (s *stream) rebuildPart(r *row, received *item) {
 		s.settleSlot(r, received.track, false)
 		return
 	}
-	chunks := s.chunks[part.Track].findPart(part)
+	chunks := s.chunks[part.Track].findPart(part.getSpan())
 	if chunks == nil {
 		current.incomplete, s.incompleteTracks = new(*received), s.incompleteTracks.With(part.Track)
 		return
@@ -81,10 +81,10 @@ func (s *stream) rebuildPart(r *row, received *item) {
 }
 
 // rebuildFrames returns the frames of part, or nil if one of found is malformed.
-func rebuildFrames(part *partFrames, found []*heldChunk) []media.Frame {
+func rebuildFrames(part *partFrames, found []heldChunk) []media.Frame {
 	chunks := make([]*media.Chunk, 0, 16)
 	for _, held := range found {
-		chunks = append(chunks, held.Chunk)
+		chunks = append(chunks, held.chunk)
 	}
 	frames, _ := media.RebuildFrames(part.session, part.TrackEntry, chunks)
 	return frames

@@ -33,24 +33,25 @@ func (d *delivery) deliverChunks(track media.Track) {
 	pending := s.chunks[track].listFrom(s.epoch, cursor.session, cursor.frame)
 	// The end of a part brings chunks before their notices, which would release them one by one.
 	if length := s.placement.getGroupLength(); length > 0 && track.IsVideo() {
-		if count := slices.IndexFunc(pending, func(held *heldChunk) bool { return !held.isReleased() }); count >= 0 && !isCompleteGroup(pending[:count], length) {
+		if count := slices.IndexFunc(pending, func(held heldChunk) bool { return !held.isReleased() }); count == 0 || count > 0 && !isCompleteGroup(&pending[0], &pending[count-1], length) {
 			return
 		}
 	}
-	for _, held := range pending {
-		if held.Session != cursor.session || held.FirstFrame > cursor.frame || !d.mayRelease(held) {
+	for position := range pending {
+		held := &pending[position]
+		if held.session != cursor.session || held.first > cursor.frame || !d.mayRelease(held) {
 			return
 		}
-		if held.EndFrame() <= cursor.frame {
+		if held.end <= cursor.frame {
 			continue // It overlaps the previous chunk.
 		}
-		chunk, err := held.TrimBefore(cursor.frame)
+		chunk, err := held.chunk.TrimBefore(cursor.frame)
 		if err != nil {
 			s.hub.reportInvalid(s.channel, err)
 			return
 		}
 		cursor.frame = chunk.EndFrame()
-		if s.meter.measureChunk(chunk); held.IsEnding {
+		if s.meter.measureChunk(chunk); chunk.IsEnding {
 			d.endingAge = max(d.endingAge, s.now.Sub(chunk.CaptureTime))
 		}
 		d.subscription.sink.PutChunk(chunk)
@@ -59,9 +60,9 @@ func (d *delivery) deliverChunks(track media.Track) {
 
 // mayRelease reports whether viewers may have a chunk from the newest origin that the node knows of.
 func (d *delivery) mayRelease(held *heldChunk) bool {
-	record, generation := d.stream.route.record, media.GenerationOf(held.Index)
-	hasAccess := record != nil && !record.Deleted && held.AccessVersion <= record.AccessVersion && generation <= record.Generation
-	return held.isReleased() && hasAccess && d.lastEntry.AllowsChunk(held.Chunk)
+	record, generation := d.stream.route.record, media.GenerationOf(held.chunk.Index)
+	hasAccess := record != nil && !record.Deleted && held.chunk.AccessVersion <= record.AccessVersion && generation <= record.Generation
+	return held.isReleased() && hasAccess && d.lastEntry.AllowsChunk(held.chunk)
 }
 
 // announceEnding tells the Sink how much older the first frame of entry is now than the ending chunks were.

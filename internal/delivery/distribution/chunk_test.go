@@ -330,7 +330,7 @@ func TestChunksOfADeposedOriginAreNotReleased(t *testing.T) {
 				chunk.Channel, chunk.Epoch = testChannel, 1
 				chunk.Payload[len(chunk.Payload)-1]++
 				s.hubs[TierReplica]["a-0"].OnChunk(chunk)
-				header, payload := encodeChunks([]*heldChunk{{Chunk: chunk}}, false, time.Now())
+				header, payload := encodeChunks([]*heldChunk{{chunk: chunk}}, false, time.Now())
 				s.hubs[TierEdge]["a-edge-0"].handleItems("a-1", header, payload)
 			}
 		}

@@ -183,6 +183,7 @@ func TestLostReorderedAndDuplicatedMessagesAreRepaired(t *testing.T) {
 
 func TestSlowVideoIsNotSentTwice(t *testing.T) {
 	simulate(t, 1, func(s *simulation) {
+		s.restartWithoutLocalRelay("a-0") // The jitter then applies to two hops.
 		h := s.startHost(testChannel)
 		v := s.startViewer("a-edge-0", testChannel, topDemand)
 		s.setFaults(0, 0, 700*time.Millisecond)

@@ -88,6 +88,9 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 		// This node's other tier shares the payload, and needs only the names of its frames.
 		outgoing.payload, _ = s.encodePart(r, track, stage.FormSaved)
 	}
+	if sub.peer.relay != nil && outgoing.isPart() && outgoing.getForm() == stage.FormSaved {
+		outgoing.part = r.slots[track].part.Share()
+	}
 	if track == media.TrackIndex || itemType == itemNotice {
 		sub.peer.queueItem(&outgoing, sub.getNoticeClass(), s.now)
 		return true

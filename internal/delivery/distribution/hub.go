@@ -83,6 +83,8 @@ type Options struct {
 	Metrics   prometheus.Registerer
 	// GetPlan returns the placements in force. Only TierEdge calls it.
 	GetPlan func() *plan.Plan
+	// LocalRelay is the node's hub of TierRelay, for TierReplica. Without it, items reach that hub through Network.
+	LocalRelay *Hub
 }
 
 // NewOptions returns the options of a hub of tier on the node of env.
@@ -300,17 +302,19 @@ func (h *Hub) ensureStream(channel string, now time.Time) *stream {
 func (h *Hub) handleItems(from string, header, payload []byte) {
 	now := h.Network.Now()
 	p := h.peers.ensure(from)
-	err := decodeItems(header, payload, now, func(received *item) {
-		h.metrics.receivedBytes[received.itemType].Add(float64(received.size))
-		if received.itemType == itemStatus {
-			p.receiveStatus(received, now)
-		} else if s := h.lockStream(received.channel, now); s != nil {
-			defer s.mutex.Unlock()
-			s.receiveItem(p, received)
-		}
-	})
+	err := decodeItems(header, payload, now, func(received item) { h.receiveItem(p, &received, now) })
 	if err != nil {
 		h.reportInvalid(from, err)
+	}
+}
+
+func (h *Hub) receiveItem(from *peer, received *item, now time.Time) {
+	h.metrics.receivedBytes[received.itemType].Add(float64(received.size))
+	if received.itemType == itemStatus {
+		from.receiveStatus(received, now)
+	} else if s := h.lockStream(received.channel, now); s != nil {
+		defer s.mutex.Unlock()
+		s.receiveItem(from, received)
 	}
 }
 

@@ -83,6 +83,8 @@ type item struct {
 	chunk       *media.Chunk
 	chunkNotice *media.ChunkNotice
 	frames      *partFrames
+	// part is the decoded payload, which only passLocally transmits. The receiver owns it.
+	part *stage.Part
 
 	// The following fields are set on media.TrackIndex, except that a playlist
 	// has its FirstIndex in oldest.
@@ -152,18 +154,17 @@ func (i *item) appendFields(header []byte) []byte {
 	return header
 }
 
-// decodeItems calls onItem for each item of a message, up to the first error. onItem must not retain its argument.
-func decodeItems(header, payload []byte, now time.Time, onItem func(*item)) error {
+// decodeItems calls onItem for each item of a message, up to the first error.
+func decodeItems(header, payload []byte, now time.Time, onItem func(item)) error {
 	reader := wire.NewReader(header)
 	readVersion(&reader)
 	var delay time.Duration
 	if sentAt := reader.ReadFixed(4); sentAt != nil {
 		delay = time.Duration(int32(uint32(now.UnixMicro())-binary.BigEndian.Uint32(sentAt))) * time.Microsecond
 	}
-	var decoded item
 	for reader.Len() > 0 && reader.Err() == nil {
 		start := reader.Len()
-		decoded = readItem(&reader)
+		decoded := readItem(&reader)
 		if decoded.size, decoded.delay = start-reader.Len(), delay; reader.Len() == 0 && len(payload) > 0 {
 			decoded.payload, decoded.size = payload, decoded.size+len(payload)
 		}
@@ -171,7 +172,7 @@ func decodeItems(header, payload []byte, now time.Time, onItem func(*item)) erro
 			decoded.chunk.Payload = decoded.payload
 		}
 		if reader.Err() == nil {
-			onItem(&decoded)
+			onItem(decoded)
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -184,12 +185,13 @@ func readItem(reader *wire.Reader) item {
 	decoded := item{itemType: itemType(readBelow(reader, "item type", uint8(itemTypeCount))), flags: itemFlags(reader.ReadUint8())}
 	switch decoded.itemType {
 	case itemChunk:
+		decoded.channel = peekChannel(*reader)
 		decoded.chunk, decoded.payload = media.ReadChunkHeader(reader), reader.ReadBytes()
-		decoded.channel, decoded.track = []byte(decoded.chunk.Channel), decoded.chunk.Track
+		decoded.track = decoded.chunk.Track
 		return decoded
 	case itemChunkNotice:
+		decoded.channel = peekChannel(*reader)
 		decoded.chunkNotice, decoded.payload = new(media.ReadChunkNotice(reader)), reader.ReadBytes()
-		decoded.channel = []byte(decoded.chunkNotice.Channel)
 		return decoded
 	default:
 	}
@@ -214,6 +216,9 @@ func readItem(reader *wire.Reader) item {
 	}
 	return decoded
 }
+
+// peekChannel returns the channel with which the encodings of media.Chunk and media.ChunkNotice start.
+func peekChannel(reader wire.Reader) []byte { return reader.ReadBytes() }
 
 func readVersion(reader *wire.Reader) {
 	if version := reader.ReadUint8(); version != formatVersion {

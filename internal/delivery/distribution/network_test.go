@@ -240,11 +240,11 @@ func (e endpoint) Offer(peer string, message transport.Message) bool {
 	}
 	if message.Kind == replicaKinds.item || message.Kind == relayKinds.item {
 		var last item
-		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent *item) {
+		_ = decodeItems(message.Header, message.Payload, time.Now(), func(sent item) {
 			if link.itemCounts[sent.itemType]++; sent.isPart() || sent.itemType == itemChunk {
 				link.payloadBytes[sent.track] += len(sent.payload)
 			}
-			if last = *sent; message.Class == transport.Video {
+			if last = sent; message.Class == transport.Video {
 				link.videoBytes += len(sent.payload)
 			}
 		})

@@ -55,6 +55,9 @@ func (p *peer) queueMessage(message transport.Message) {
 // transport.Audio or transport.RedundantAudio. A payload that does not fit
 // ends the batch, and is not copied.
 func (p *peer) queueItem(outgoing *item, class transport.Class, now time.Time) {
+	if p.passLocally(outgoing, now) {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	batch := p.getBatch(class)
@@ -120,6 +123,9 @@ func newVideoMessage(priority videoPriority, now time.Time) transport.Message {
 
 // offerVideo is offerItems for one item of a video part.
 func (p *peer) offerVideo(outgoing *item, priority videoPriority, onDrop func(), now time.Time) bool {
+	if p.passLocally(outgoing, now) {
+		return true
+	}
 	message := newVideoMessage(priority, now)
 	message.Header, message.Payload, message.OnDrop = outgoing.appendWithoutPayload(newItemHeader(now, 96+len(outgoing.channel))), outgoing.payload, onDrop
 	return p.offerItems(message, outgoing.itemType)

@@ -133,6 +133,8 @@ type peer struct {
 	name         string
 	verdict      atomic.Pointer[verdict]
 	fetchLimiter *rate.Limiter
+	// relay is set on the peer that is this node's relay. It is that hub's peer for this node.
+	relay *peer
 	// watchCount is the number of streams and standby sets that may need the peer.
 	// It has sourceCount subscriptions, and feeds primaryCount streams, of which lateCount are late.
 	watchCount, sourceCount, primaryCount, lateCount atomic.Int32
@@ -268,6 +270,9 @@ func (s *peerSet) ensure(name string) *peer {
 		return value.(*peer)
 	}
 	created := &peer{hub: s.hub, name: name, fetchLimiter: rate.NewLimiter(fetchRate, fetchRate)}
+	if created.isSelf() && s.hub.LocalRelay != nil {
+		created.relay = s.hub.LocalRelay.peers.ensure(name)
+	}
 	created.videoDrops.start(s.hub.Network)
 	created.audioDrops.start(s.hub.Network)
 	created.verdict.Store(&verdict{health: healthUnknown, PeerStatus: transport.PeerStatus{Cutoff: transport.NoCutoff, PeerCutoff: transport.NoCutoff}})

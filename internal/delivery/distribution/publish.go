@@ -23,7 +23,7 @@ func (s *stream) publishSlot(r *row, track media.Track, isNewPart bool) {
 		return
 	}
 	if part := r.slots[track].frames; part != nil {
-		s.chunks[part.Track].observePart(r.index, part)
+		s.chunks[part.Track].observePart(r.index, part.getSpan())
 	}
 	for _, sub := range s.subscribers {
 		sub.forwardSlot(r, track, isNewPart || !s.sendsEarly(track))

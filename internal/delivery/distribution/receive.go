@@ -15,6 +15,7 @@ func (s *stream) receiveItem(from *peer, received *item) {
 	switch {
 	case received.itemType == itemChunk:
 		if s.placement.isEnding() {
+			received.chunk = new(*received.chunk)
 			received.chunk.IsEnding = true
 		}
 		if s.putChunk(received.chunk, received.has(flagSaved)); !received.has(flagContinued) {
@@ -109,6 +110,8 @@ func (s *stream) putPart(r *row, received *item) {
 	if !r.ensureSlot(received.track).accepts(received.hash, received.epoch) {
 		s.meter.measureDuplicate(len(received.payload))
 		s.settleSlot(r, received.track, false)
+	} else if received.part != nil {
+		s.storePart(r, received, received.part)
 	} else if part, err := stage.NewPart(received.track, toMediaIndex(r.index), received.getForm(), received.payload); err != nil {
 		s.hub.reportInvalid(s.channel, err)
 	} else {
@@ -137,7 +140,7 @@ func (s *stream) settleSlot(r *row, track media.Track, isNewPart bool) {
 	}
 	if current.isSaved = isNewlySaved; isNewlySaved && current.frames != nil {
 		// Subscribers that were sent these chunks rebuild the part, so they stay until it is published.
-		defer s.chunks[current.frames.Track].removePart(current.frames)
+		defer s.chunks[current.frames.Track].removePart(current.frames.getSpan())
 	}
 	if track != media.TrackIndex {
 		s.publishSlot(r, track, isNewPart)

@@ -73,10 +73,10 @@ func TestEveryBatchOfItemsRoundTrips(t *testing.T) {
 		}
 		var decoded []item
 		totalSize := len(newItemHeader(sentAt, 0))
-		require.NoError(t, decodeItems(header, payload, sentAt.Add(delay), func(received *item) {
+		require.NoError(t, decodeItems(header, payload, sentAt.Add(delay), func(received item) {
 			require.Equal(t, delay, received.delay)
 			totalSize += received.size
-			decoded = append(decoded, *received)
+			decoded = append(decoded, received)
 			decoded[len(decoded)-1].size, decoded[len(decoded)-1].delay = 0, 0
 		}))
 		require.Equal(t, expected, decoded)

@@ -117,10 +117,10 @@ func simulateForm(t *testing.T, edgeCount int, form form, test func(*simulation)
 		s.plan.Store(&plan.Plan{})
 		for _, node := range membership.Nodes {
 			if node.Role == cluster.RoleEdge {
-				s.startHub(TierEdge, node)
+				s.startHub(TierEdge, node, nil)
 			} else {
-				s.startHub(TierReplica, node)
-				s.startHub(TierRelay, node)
+				s.startHub(TierRelay, node, nil)
+				s.startHub(TierReplica, node, s.hubs[TierRelay][node.Name])
 			}
 		}
 		test(s)
@@ -132,18 +132,25 @@ func simulateCase(t *testing.T, name string, edgeCount int, test func(*simulatio
 	t.Run(name, func(t *testing.T) { simulate(t, edgeCount, test) })
 }
 
-// restartWithout replaces a hub that has no streams yet by one with safeguard disabled.
-func (s *simulation) restartWithout(safeguard string, tier Tier, name string) {
+// restartWithoutLocalRelay replaces a replica's hub that has no streams yet by one that reaches its node's relay through the network.
+func (s *simulation) restartWithoutLocalRelay(name string) {
 	node, _ := s.members.FindNode(name)
-	s.startHub(tier, node, safeguard)
+	s.startHub(TierReplica, node, nil)
 }
 
-func (s *simulation) startHub(tier Tier, node cluster.Node, disabledSafeguards ...string) {
+// restartWithout replaces an edge's hub that has no streams yet by one with safeguard disabled.
+func (s *simulation) restartWithout(safeguard string, tier Tier, name string) {
+	node, _ := s.members.FindNode(name)
+	s.startHub(tier, node, nil, safeguard)
+}
+
+func (s *simulation) startHub(tier Tier, node cluster.Node, localRelay *Hub, disabledSafeguards ...string) {
 	settings := config.Default()
 	settings.Testing.DisabledSafeguards = disabledSafeguards
 	hub, err := NewHub(Options{
 		Tier: tier, Self: node, Config: settings, Network: endpoint{s.simulatedNetwork, node.Name}, Directory: s.directory,
 		Logger: slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(), GetPlan: s.plan.Load,
+		LocalRelay: localRelay,
 	})
 	require.NoError(s.t, err)
 	s.hubs[tier][node.Name] = hub

@@ -35,7 +35,7 @@ func FuzzDecodeItems(f *testing.F) {
 	notice := item{channel: []byte("other"), track: lowTrack, index: 4, itemType: itemNotice, hash: 5}
 	fuzzRoundTrip(f, notice.appendTo(record.appendTo(newItemHeader(now, 0))), func(batch []byte) ([]byte, error) {
 		result := newItemHeader(now, 0)
-		err := decodeItems(batch, nil, now, func(decoded *item) { result = decoded.appendTo(result) })
+		err := decodeItems(batch, nil, now, func(decoded item) { result = decoded.appendTo(result) })
 		return result, err
 	})
 }

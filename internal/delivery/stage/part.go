@@ -70,6 +70,18 @@ func NewPart(track media.Track, index uint64, form Form, payload []byte) (*Part,
 	return part, nil
 }
 
+// Share returns a Part in FormSaved for another goroutine, or nil if p would have to decode or encode it. It copies no payload.
+func (p *Part) Share() *Part {
+	if p.payloads[FormSaved] == nil || p.recordForm != FormSaved {
+		return nil
+	}
+	shared := &Part{index: p.index, payloads: [formCount][]byte{FormSaved: p.payloads[FormSaved]}}
+	if p.record != nil {
+		shared.record = new(*p.record)
+	}
+	return shared
+}
+
 // Entry returns the entry of an index record.
 func (p *Part) Entry() *media.IndexEntry { return &p.record.Entry }
 

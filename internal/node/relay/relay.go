@@ -21,11 +21,13 @@ type Service struct{ replicaHub, relayHub *distribution.Hub }
 
 // New returns a Service that observes replicas and reports to plans.
 func New(env *service.Environment, plans *planclient.Client, replicas *replica.Service) (*Service, error) {
-	replicaHub, err := distribution.NewHub(distribution.NewOptions(env, distribution.TierReplica))
+	relayHub, err := distribution.NewHub(distribution.NewOptions(env, distribution.TierRelay))
 	if err != nil {
 		return nil, err
 	}
-	relayHub, err := distribution.NewHub(distribution.NewOptions(env, distribution.TierRelay))
+	replicaOptions := distribution.NewOptions(env, distribution.TierReplica)
+	replicaOptions.LocalRelay = relayHub
+	replicaHub, err := distribution.NewHub(replicaOptions)
 	if err != nil {
 		return nil, err
 	}

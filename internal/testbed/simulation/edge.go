@@ -39,7 +39,7 @@ func (n *node) startEdge() (err error) {
 		e.scheduleWrites(batch * partDuration / writeBatchCount)
 	}
 	n.repeat(n.world.drawPhase(admission.Interval), admission.Interval, func(time.Duration) { e.update() })
-	e.hub, err = n.startHub(distribution.TierEdge)
+	e.hub, err = n.startHub(distribution.TierEdge, nil)
 	return err
 }
 

@@ -70,12 +70,12 @@ func (n *node) updateStarvation(lateness time.Duration) {
 	}
 }
 
-func (n *node) startHub(tier distribution.Tier) (*distribution.Hub, error) {
+func (n *node) startHub(tier distribution.Tier, localRelay *distribution.Hub) (*distribution.Hub, error) {
 	settings, emptyPlan := config.Default(), &plan.Plan{}
 	settings.Testing.DisabledSafeguards = n.world.scenario.DisabledSafeguards
 	hub, err := distribution.NewHub(distribution.Options{
 		Tier: tier, Self: n.Node, Config: settings, Network: n, Directory: n.world.directory,
-		Logger: slog.New(slog.DiscardHandler), Metrics: n.registry, GetPlan: func() *plan.Plan { return emptyPlan },
+		Logger: slog.New(slog.DiscardHandler), Metrics: n.registry, GetPlan: func() *plan.Plan { return emptyPlan }, LocalRelay: localRelay,
 	})
 	n.hubs = append(n.hubs, hub)
 	return hub, err

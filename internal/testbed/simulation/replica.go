@@ -62,8 +62,9 @@ func (n *node) startReplica() (err error) {
 	n.Handle(streaming.LinkKind, r.receiveStreamingMessage)
 	n.Handle(replication.LinkKind, r.receiveMessages)
 	n.repeat(n.world.drawPhase(replicationTickInterval), replicationTickInterval, func(time.Duration) { r.tick() })
-	if r.hub, err = n.startHub(distribution.TierReplica); err == nil {
-		_, err = n.startHub(distribution.TierRelay)
+	relay, err := n.startHub(distribution.TierRelay, nil)
+	if err == nil {
+		r.hub, err = n.startHub(distribution.TierReplica, relay)
 	}
 	return err
 }
