@@ -110,7 +110,7 @@ func (s *server) startConnection(ctx context.Context, descriptor int, tlsConfig 
 	configureSocket(descriptor)
 	accepted := &connection{descriptor: descriptor}
 	if tlsConfig != nil {
-		accepted.tls = tlssession.New(tlsConfig)
+		accepted.tls, accepted.tlsSession = &accepted.tlsSession, tlssession.New(tlsConfig)
 	}
 	s.assignConnection(ctx, accepted)
 }

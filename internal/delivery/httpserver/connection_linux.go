@@ -55,7 +55,7 @@ type connection struct {
 	// next links the loop's queue.
 	next     *connection
 	protocol protocol
-	// tls is nil on a plain connection.
+	// tls is nil on a plain connection, and otherwise points to tlsSession.
 	tls        *tlssession.Session
 	descriptor int
 	key        int32
@@ -86,12 +86,17 @@ type connection struct {
 	// idleDeadline applies while no request is in progress.
 	idleDeadline              time.Time
 	blockTime, congestionTime time.Time
+
+	// A write finds its connection's memory outside the CPU's caches, so the usual protocol and the session share its allocation.
+	http1      http1Protocol
+	tlsSession tlssession.Session
 }
 
 // open makes loop the owner of a connection that is new or has moved.
 func (c *connection) open(loop *loop) {
 	if c.loop = loop; c.protocol == nil {
-		c.protocol, c.batchBytes, c.idleDeadline = newHTTP1(c), maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
+		c.protocol, c.batchBytes, c.idleDeadline = &c.http1, maxBatchBytes, loop.now.Add(loop.server.options.HeaderTimeout)
+		c.http1.stream.connection = c
 	} else {
 		loop.enqueue(c)
 	}

@@ -19,10 +19,6 @@ type http1Protocol struct {
 	asksForWebSocket bool
 }
 
-func newHTTP1(connection *connection) *http1Protocol {
-	return &http1Protocol{stream: stream{connection: connection}}
-}
-
 func (p *http1Protocol) isIdle() bool   { return !p.stream.isActive }
 func (p *http1Protocol) checkTimeouts() {}
 func (p *http1Protocol) beginShutdown() { p.stream.connection.isClosing = true }

@@ -36,7 +36,7 @@ const (
 // recordLayer is the server side of TLS 1.3 after the handshake (§4.6.3, §5, §6). For
 // each record it makes one copy, where crypto/tls makes three and takes several locks.
 type recordLayer struct {
-	writeKey, readKey trafficKey
+	writeKey trafficKey
 	// handshakeOutput is what the handshake has written and seal has not returned yet.
 	handshakeOutput []byte
 	// owesKeyUpdate is true from the peer's request until the next output.
@@ -45,6 +45,7 @@ type recordLayer struct {
 	finalAlert []byte
 	isEnded    bool
 
+	readKey trafficKey
 	// partial is the start of a record, and message the start of a handshake message.
 	partial, message []byte
 	emptyCount       int

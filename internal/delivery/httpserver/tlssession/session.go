@@ -40,10 +40,11 @@ func NewConfig(base *tls.Config) *Config {
 	return &Config{shared}
 }
 
-// Session is one connection. It must not be used concurrently, and it must be closed.
+// Session is one connection. It must not be used concurrently or copied after its first use, and it must be closed.
 type Session struct {
-	// Exactly one of records and library is set.
+	// Exactly one of records, which points to recordState, and library is set.
 	records     *recordLayer
+	recordState recordLayer
 	library     *librarySession
 	protocol    string
 	hasAnswered bool
@@ -64,10 +65,10 @@ type librarySession struct {
 }
 
 // New returns a session that awaits a ClientHello.
-func New(config *Config) *Session {
+func New(config *Config) Session {
 	library := &librarySession{}
 	library.tls = tls.Server(&library.buffers, config.tls)
-	return &Session{library: library}
+	return Session{library: library}
 }
 
 // HasAnswered reports whether the session has answered a ClientHello, which is
@@ -129,7 +130,8 @@ func (s *Session) completeHandshake() {
 	if s.protocol = state.NegotiatedProtocol; state.CipherSuite == tls.TLS_AES_128_GCM_SHA256 || state.CipherSuite == tls.TLS_AES_256_GCM_SHA384 {
 		// With GODEBUG=fips140=only, AES-GCM is available only inside crypto/tls.
 		if records, err := buffers.keys.newRecordLayer(); err == nil {
-			s.records, s.library, records.handshakeOutput = records, nil, buffers.output
+			records.handshakeOutput = buffers.output
+			s.records, s.recordState, s.library = &s.recordState, *records, nil
 		}
 	}
 	buffers.keys = keyLog{}

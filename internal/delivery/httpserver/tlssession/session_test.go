@@ -59,7 +59,7 @@ func newConfigs() (server, client *tls.Config) {
 }
 
 func newLoopback(t testing.TB, server *Config, client *tls.Config, readSize int) *loopback {
-	l := &loopback{session: New(server), readSize: readSize}
+	l := &loopback{session: new(New(server)), readSize: readSize}
 	l.Conn, _ = net.Pipe() // It supplies the addresses and deadlines.
 	l.client = tls.Client(l, client)
 	t.Cleanup(l.session.Close)
