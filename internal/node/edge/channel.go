@@ -52,6 +52,8 @@ type channel struct {
 
 	mutex        sync.Mutex // guards the fields below
 	subscription subscription
+	// chunkGeneration is that of the newest slot.
+	chunkGeneration uint32
 	// next becomes the view at the next publish.
 	next view
 	access
@@ -67,6 +69,8 @@ type channel struct {
 	listingTime               time.Time
 	// keyframeTime is the capture time of the latest keyframe.
 	keyframeTime time.Time
+	// undecidedFrom has an index for each track before which no requested slot has outcomePending.
+	undecidedFrom [media.TrackCount]uint64
 	// minListedIndex has the newest index at the time when each playlist was demanded.
 	// An older slot may be listable from an earlier demand, but viewers have seen later ones.
 	minListedIndex [media.TrackCount]uint64
@@ -130,7 +134,7 @@ func (c *channel) addSlot(added *slot) {
 			c.service.env.Logger.Warn("omitting a track", "channel", c.id, "error", err)
 		}
 	}
-	c.dropSupersededChunks(entry)
+	c.expectChunksAfter(added)
 	c.measureKeyframeInterval(added)
 	for track := range c.next.demandedTracks.All() {
 		if entry.Index >= c.next.requestedFrom[track] {
@@ -229,6 +233,7 @@ func (c *channel) publishToAll() {
 // dropSlots removes the first count slots, whatever their age.
 func (c *channel) dropSlots(count int) {
 	c.next.window, c.next.listed, c.incomplete = slices.Clone(c.next.window[count:]), [media.TrackCount]*slot{}, nil
+	c.undecidedFrom = [media.TrackCount]uint64{}
 	c.next.isWarm = c.next.isWarm && len(c.next.window) > 0
 	for track := range c.chunks {
 		c.chunks[track].clear()

@@ -73,7 +73,16 @@ func trimChunk(whole *chunk, firstFrame uint64) *chunk {
 
 // chunkList has the recent chunks of one track, in the order of their frames. Its
 // channel writes it, and exchanges read it without a lock.
-type chunkList struct{ chunks atomic.Pointer[[]*chunk] }
+type chunkList struct {
+	chunks atomic.Pointer[[]*chunk]
+	// arrivalTime is that of the last chunk in Unix nanoseconds, or 0 if there is none.
+	arrivalTime atomic.Int64
+	// written is the channel's copy of chunks.
+	written []*chunk
+	// format is that of the newest entry, or nil, and version is its version. Only the channel uses them.
+	format  *format
+	version uint32
+}
 
 func (l *chunkList) load() []*chunk {
 	if chunks := l.chunks.Load(); chunks != nil {
@@ -82,32 +91,37 @@ func (l *chunkList) load() []*chunk {
 	return nil
 }
 
-// add shares memory with the earlier lists, whose readers do not look beyond their length.
-func (l *chunkList) add(added *chunk) {
-	chunks := append(dropExpiredChunks(l.load(), added.arrivalTime), added)
+func (l *chunkList) store(chunks []*chunk) {
+	l.written = chunks
 	l.chunks.Store(&chunks)
 }
 
-func (l *chunkList) clear() { l.chunks.Store(nil) }
+// add shares memory with the earlier lists, whose readers do not look beyond their length. It loads no earlier chunk.
+func (l *chunkList) add(added *chunk) {
+	l.store(append(l.written, added))
+	l.arrivalTime.Store(added.arrivalTime.UnixNano())
+}
 
-// trim releases the memory of expired chunks.
-func (l *chunkList) trim(now time.Time) {
-	if chunks := l.load(); len(chunks) > 0 {
-		l.chunks.Store(new(slices.Clone(dropExpiredChunks(chunks, now))))
+func (l *chunkList) clear() {
+	if l.written != nil {
+		l.arrivalTime.Store(0)
+		l.store(nil)
 	}
 }
 
-func dropExpiredChunks(chunks []*chunk, now time.Time) []*chunk {
-	for len(chunks) > 0 && now.Sub(chunks[0].arrivalTime) > chunkRetention {
-		chunks = chunks[1:]
+// trim releases the memory of expired chunks.
+func (l *chunkList) trim(now time.Time) {
+	position, _ := slices.BinarySearchFunc(l.written, now.Add(-chunkRetention), func(listed *chunk, limit time.Time) int { return listed.arrivalTime.Compare(limit) })
+	if position == len(l.written) {
+		l.clear()
+	} else if position > 0 {
+		l.store(append(make([]*chunk, 0, len(l.written)+1), l.written[position:]...))
 	}
-	return chunks
 }
 
 // isFlowing reports whether another chunk is likely to arrive soon.
 func (l *chunkList) isFlowing(now time.Time) bool {
-	chunks := l.load()
-	return len(chunks) > 0 && now.Sub(chunks[len(chunks)-1].arrivalTime) < media.MaxPartDuration
+	return now.UnixNano()-l.arrivalTime.Load() < int64(media.MaxPartDuration)
 }
 
 // findUnsent returns the chunks that have frames from the position of cursor on.
@@ -115,7 +129,9 @@ func (l *chunkList) findUnsent(cursor *frameCursor) []*chunk {
 	chunks := l.load()
 	position := len(chunks)
 	for position > 0 && cursor.precedesEndOf(chunks[position-1]) {
-		position--
+		if position--; chunks[position].FirstFrame <= cursor.nextFrame {
+			break
+		}
 	}
 	return chunks[position:]
 }
@@ -129,12 +145,19 @@ func (c *channel) hasFlowingChunks(now time.Time) bool {
 	return false
 }
 
-// dropSupersededChunks removes the chunks of the tracks that entry lacks. A later
-// entry may list their frames at other positions on the timeline.
-func (c *channel) dropSupersededChunks(entry *media.IndexEntry) {
+// expectChunksAfter takes the newest slot. It removes the chunks of the tracks that its entry
+// lacks, since a later entry may list their frames at other positions on the timeline.
+func (c *channel) expectChunksAfter(newest *slot) {
+	c.chunkGeneration = media.GenerationOf(newest.entry.Index)
 	for track := range media.Track(media.TrackCount) {
-		if trackEntry, _ := entry.FindTrack(track); !trackEntry.Present {
-			c.chunks[track].clear()
+		list := &c.chunks[track]
+		if trackEntry, _ := newest.entry.FindTrack(track); !trackEntry.Present {
+			list.clear()
+		}
+		if format := newest.formats[track]; format != list.format {
+			if list.format = format; format != nil {
+				list.version = format.version
+			}
 		}
 	}
 }
@@ -154,14 +177,13 @@ func (c *channel) PutChunk(received *media.Chunk) {
 	}, frames, received.Timescale)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	newest := c.next.newest()
-	if newest == nil || !c.service.admission.allowsChunks() || received.Index >= c.endIndex || received.AccessVersion > c.next.accessVersion ||
-		media.GenerationOf(received.Index) != media.GenerationOf(newest.entry.Index) {
+	if len(c.next.window) == 0 || !c.service.admission.allowsChunks() || received.Index >= c.endIndex || received.AccessVersion > c.next.accessVersion ||
+		media.GenerationOf(received.Index) != c.chunkGeneration {
 		return
 	}
-	added.format, added.accessVersion, added.arrivalTime = newest.formats[received.Track], received.AccessVersion, c.service.now()
-	if added.format != nil && added.format.version == received.InitVersion {
-		c.chunks[received.Track].add(added)
+	if list := &c.chunks[received.Track]; list.format != nil && list.version == received.InitVersion {
+		added.format, added.accessVersion, added.arrivalTime = list.format, received.AccessVersion, c.service.now()
+		list.add(added)
 		c.wakeForChunk(received.Track, added.arrivalTime)
 	}
 }

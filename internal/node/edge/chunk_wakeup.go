@@ -16,11 +16,13 @@ import (
 type chunkWaker struct {
 	// signal has the topics of channel.signal.
 	signal httpserver.Signal
-	// dueTime is when each topic is broadcast at the latest, or zero if it has nothing new.
-	dueTime, broadcastTime [media.TrackCount]time.Time
-	timer                  *time.Timer
-	// timerTime is when timer fires, or zero.
-	timerTime time.Time
+	// pending are the topics that have something new.
+	pending media.TrackSet
+	timer   *time.Timer
+	// timerTime is when timer fires, or 0. It and the other times are in Unix nanoseconds.
+	timerTime int64
+	// dueTime is when a pending topic is broadcast at the latest.
+	times [media.TrackCount]struct{ dueTime, broadcastTime int64 }
 }
 
 // wakeForChunk follows a new chunk of track.
@@ -39,50 +41,48 @@ func (c *channel) scheduleWakeups(topics httpserver.TopicSet, now time.Time) {
 		if c.chunks[topic].isFlowing(now) || c.chunks[media.TrackAudio].isFlowing(now) {
 			c.setWakeupTime(topic, now.Add(c.service.coalescingTimeout+c.subscription.GroupLength()))
 		} else {
-			c.waker.dueTime[topic] = now
+			c.waker.pending, c.waker.times[topic].dueTime = c.waker.pending.With(topic), now.UnixNano()
 		}
 	}
 }
 
 // setWakeupTime has topic broadcast by dueTime, or as soon after it as the node's write interval allows.
 func (c *channel) setWakeupTime(topic media.Track, dueTime time.Time) {
-	waker := &c.waker
-	if earliest := waker.broadcastTime[topic].Add(c.service.admission.getWriteInterval()); dueTime.Before(earliest) {
-		dueTime = earliest
-	}
-	if waker.dueTime[topic].IsZero() || dueTime.Before(waker.dueTime[topic]) {
-		waker.dueTime[topic] = dueTime
+	waker, times := &c.waker, &c.waker.times[topic]
+	allowedTime := max(dueTime.UnixNano(), times.broadcastTime+int64(c.service.admission.getWriteInterval()))
+	if !waker.pending.Contains(topic) || allowedTime < times.dueTime {
+		waker.pending, times.dueTime = waker.pending.With(topic), allowedTime
 	}
 }
 
 func (c *channel) broadcastDueWakeups(now time.Time) {
-	waker, wakeup := &c.waker, alarm{now.Add(time.Hour)}
-	var topics, remaining httpserver.TopicSet
-	for topic, dueTime := range waker.dueTime {
-		switch {
-		case dueTime.IsZero():
-		case wakeup.isDue(dueTime, now):
-			topics, waker.dueTime[topic], waker.broadcastTime[topic] = topics|1<<topic, time.Time{}, now
-		default:
-			remaining |= 1 << topic
+	waker := &c.waker
+	var due media.TrackSet
+	var timerTime int64
+	for topic := range waker.pending.All() {
+		if times := &waker.times[topic]; times.dueTime <= now.UnixNano() {
+			due, times.broadcastTime = due.With(topic), now.UnixNano()
+		} else if timerTime == 0 || times.dueTime < timerTime {
+			timerTime = times.dueTime
 		}
 	}
-	if topics != 0 {
-		waker.signal.Broadcast(topics)
+	if waker.pending &^= due; due != 0 {
+		waker.signal.Broadcast(httpserver.TopicSet(due))
 	}
-	if remaining == 0 {
-		waker.timerTime = time.Time{}
+	if timerTime == waker.timerTime {
+		return
+	}
+	if waker.timerTime = timerTime; timerTime == 0 {
 		waker.timer.Stop()
-	} else if !wakeup.time.Equal(waker.timerTime) {
-		waker.timerTime = wakeup.time
-		waker.timer.Reset(wakeup.time.Sub(now))
+	} else {
+		waker.timer.Reset(time.Duration(timerTime - now.UnixNano()))
 	}
 }
 
 func (c *channel) handleWakeupTimer() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.waker.timerTime = time.Time{}
+	c.waker.timerTime = 0
 	c.broadcastDueWakeups(c.service.now())
 }
 

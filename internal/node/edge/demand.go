@@ -149,7 +149,7 @@ func (c *channel) requestBackfill(track media.Track, index uint64, now time.Time
 			slot.tracks[track].deadline.Store(now.Add(backfillTimeout).UnixNano())
 		}
 	}
-	c.next.requestedFrom[track] = index
+	c.next.requestedFrom[track], c.undecidedFrom[track] = index, 0
 	c.subscription.Backfill(track, index)
 }
 

@@ -28,10 +28,10 @@ type exchange struct {
 	service *Service
 	// channel and grant outlive a request, because the next one usually has the same.
 	channel *channel
-	grant   grant
+	requestState
+	grant grant
 	// budget is the connection's Request.BudgetValue.
 	budget *atomic.Int64
-	requestState
 }
 
 // grant is a playback token of channel.
@@ -47,9 +47,19 @@ const grantVerifyInterval = 5 * time.Second
 
 // requestState is reset for each request.
 type requestState struct {
-	startTime   time.Time
-	resource    resource
-	track       media.Track
+	// Each Poll reads the fields down to track, which therefore share two cache lines.
+	push *pushStream
+	// respond, if set, replaces the resource's response.
+	respond   func(*httpserver.Output)
+	failure   *failure
+	startTime time.Time
+	// startDeadline, unless zero, ends the wait for Service.hasStarted. It is on the local clock, since cluster time may still step.
+	startDeadline time.Time
+	// isComputed charges each Poll to the budget.
+	isComputed bool
+	resource   resource
+	track      media.Track
+
 	number      uint64
 	acceptsGzip bool
 	// allowsSlate is fallback=slate on media, and slate=1 on the multivariant playlist.
@@ -76,16 +86,8 @@ type requestState struct {
 	needsStart bool
 	// join is set on entry points, the steering manifest and playlists that accept a move.
 	join *joinRequest
-	push *pushStream
-	// respond, if set, replaces the resource's response.
-	respond func(*httpserver.Output)
-	failure *failure
-	// isComputed charges each Poll to the budget.
-	isComputed bool
 	// deferred is a request for a channel that the directory does not have yet, or one with a startDeadline.
 	deferred *httpserver.Request
-	// startDeadline, unless zero, ends the wait for Service.hasStarted. It is on the local clock, since cluster time may still step.
-	startDeadline time.Time
 }
 
 // Start implements httpserver.Exchange.

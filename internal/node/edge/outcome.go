@@ -44,7 +44,13 @@ func (c *channel) demandSubstitutes(now time.Time) {
 
 // decideOutcomes decides the content of the requested slots of track. It changes only at a keyframe, or to the slate.
 func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm) {
-	for position, slot := range c.next.window {
+	if len(c.next.window) == 0 {
+		return
+	}
+	start, _ := c.next.search(c.undecidedFrom[track])
+	c.undecidedFrom[track] = c.next.newest().entry.Index + 1
+	for position := start; position < len(c.next.window); position++ {
+		slot := c.next.window[position]
 		state := &slot.tracks[track]
 		if state.outcome.Load() != outcomePending || state.deadline.Load() == 0 {
 			continue
@@ -61,6 +67,8 @@ func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm
 		if outcome != outcomePending {
 			state.outcome.Store(outcome)
 			c.changed |= 1 << track
+		} else {
+			c.undecidedFrom[track] = min(c.undecidedFrom[track], slot.entry.Index)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,9 @@ type adaptiveStream struct {
 	hasBytesInFlight bool
 	// isSampleSkipped is true if window is what earlier Polls have left of theirs.
 	isSampleSkipped bool
+	// A Poll before skipDeadline needs no sample, and skipTime is that of the latest such Poll. Both count from the
+	// request. They spare those Polls the controller, whose memory has left the CPU's caches since the last frame.
+	skipDeadline, skipTime time.Duration
 }
 
 // finishPoll leaves the rest of the window to the next Poll.
@@ -61,10 +65,10 @@ func (a *adaptiveStream) finishPoll(output *httpserver.Output) { a.window -= out
 
 // skipSample reports whether this Poll can do without adapt, whose system call is a large share of a frame's cost.
 func (e *exchange) skipSample(output *httpserver.Output, now time.Time) bool {
-	adaptive := e.push.adaptive
-	adaptive.isSampleSkipped = adaptive.hasStarted && adaptive.window > output.Size() && e.push.substitute == e.track &&
-		adaptive.controller.SkipSample(now.Sub(e.startTime))
+	adaptive, elapsed := e.push.adaptive, now.Sub(e.startTime)
+	adaptive.isSampleSkipped = adaptive.hasStarted && adaptive.window > output.Size() && e.push.substitute == e.track && elapsed < adaptive.skipDeadline
 	if adaptive.isSampleSkipped {
+		adaptive.skipTime = elapsed
 		output.SetFastPath()
 	}
 	return adaptive.isSampleSkipped
@@ -144,6 +148,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 		Age:           now.Sub(newest.CaptureTime) - (stream.video.cursor.end - newest.Start),
 		SinceKeyframe: stream.video.cursor.end - stream.video.keyframeStart, KeyframeInterval: current.keyframeInterval,
 	}
+	adaptive.controller.ObserveSkippedSample(adaptive.skipTime)
 	decision := adaptive.controller.Update(elapsed, sample, &ladder, video)
 	adaptive.controller.TuneSocket(elapsed, adaptive.socket)
 	switch preferred := toTrack(decision.Rendition); {
@@ -167,7 +172,8 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 	adaptive.window = adaptive.controller.GetWindow(elapsed, bitrate) + int(bitrate/8*e.service.admission.getWriteInterval().Seconds())
 	e.observeShortfall(current, now)
 	stream.isVideoWithheld = e.track == media.TrackIndex && formats.findLowestRendition() != media.TrackIndex
-	if adaptive.controller.IsSteady(elapsed) {
+	if adaptive.skipDeadline = math.MinInt64; adaptive.controller.IsSteady(elapsed) {
+		adaptive.skipDeadline = elapsed + adaptation.SteadySampleInterval
 		output.SetFastPath()
 	}
 	adaptive.hasBytesInFlight = sample.WrittenBytes > sample.DeliveredBytes
@@ -287,6 +293,9 @@ func (e *exchange) isWindowFull(output *httpserver.Output) bool {
 // finishAdaptivePoll adds padding, and reports whether the next Poll is independent of the channel.
 func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) bool {
 	adaptive, elapsed := e.push.adaptive, now.Sub(e.startTime)
+	if adaptive.isSampleSkipped {
+		return false
+	}
 	controller := adaptive.controller
 	paddingSize := controller.GetPadding(output.Size())
 	if output.Write(paddingMessages[:min(len(paddingMessages), paddingSize-paddingSize%push.PaddingSize)]); controller.IsJoining() && paddingSize >= push.PaddingSize {

@@ -65,9 +65,10 @@ type pushStream struct {
 	switchReason          push.SwitchReason
 	// backlogStart is the time from which earlier video counts as waiting: that of the request, or of a return to a keyframe.
 	backlogStart time.Time
-	// adaptive is nil unless the edge chooses the rendition. isVideoWithheld is true while it has chosen none.
+	// adaptive points to adaptiveState if the edge chooses the rendition, and is nil otherwise. isVideoWithheld is true while it has chosen none.
 	adaptive        *adaptiveStream
 	isVideoWithheld bool
+	adaptiveState   adaptiveStream
 }
 
 func (e *exchange) startPush(query []byte) *failure {
@@ -87,7 +88,7 @@ func (e *exchange) startPush(query []byte) *failure {
 	e.track, _ = request.VideoTrack()
 	e.push.preferred, e.push.substitute, e.push.switchReason, e.push.backlogStart = e.track, e.track, push.SwitchAvailability, e.startTime
 	if request.MaxRendition != 0 && e.join.socket != nil {
-		e.push.adaptive = &adaptiveStream{socket: e.join.socket}
+		e.push.adaptive, e.push.adaptiveState.socket = &e.push.adaptiveState, e.join.socket
 	}
 	e.countPushResponse(1)
 	return nil
