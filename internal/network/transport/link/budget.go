@@ -25,6 +25,8 @@ const (
 	maxBurstBytes, minBurstRate, burstRatio = 96 << 10, 32e6, 4
 	// Calls may always use minCallRate or callShare of the live traffic, whichever is more, within a quarter of the rate.
 	minCallRate, callShare = 40e3, 0.05
+	// While the path's queue is short, deferred calls may use catchUpRatio times that, to send what a long queue has held back.
+	catchUpRatio = 1.5
 	// idleBulkRate is where the rate of Bulk starts, in bytes per second. It rises further only while it is used.
 	idleBulkRate = 2e6
 )
@@ -179,10 +181,13 @@ func (b *budget) spend(now time.Duration, byteCount, essentialBytes, bulkBytes i
 }
 
 func (b *budget) spendOnCalls(now time.Duration, byteCount int, demand *allocator) {
-	limit := max(b.getRate(), b.essentialFloor) / 4
+	rate, limit := max(minCallRate, callShare*b.getUsedRate()), max(b.getRate(), b.essentialFloor)/4
 	if now < demand.deferredUntil && b.mayFill(now) {
 		// A drain takes the throughput for the share, so a link that used a quarter of its rate would lose the rest each time.
 		limit = max(limit, b.getRate()-demand.measureTotalRate())
+		if b.estimator.QueueDelay < maxFlowQueueDelay {
+			rate *= catchUpRatio
+		}
 	}
-	b.callPacer.Spend(now, byteCount, min(max(minCallRate, callShare*b.getUsedRate()), limit), tickInterval)
+	b.callPacer.Spend(now, byteCount, min(rate, limit), tickInterval)
 }

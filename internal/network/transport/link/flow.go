@@ -66,7 +66,7 @@ func (l *Link) getRate() float64 {
 // links lower the rate of an idle one to the little that it sends, which says nothing about the path.
 func (l *Link) noteDeferral(now time.Duration) {
 	if l.connection != nil && now >= l.demand.deferredUntil && !l.demand.isShedding() {
-		l.connection.budget.total.RaiseShare(minCallRate)
+		l.connection.budget.total.RaiseShare(now, minCallRate)
 	}
 	l.demand.deferredUntil = now + demandTime
 }

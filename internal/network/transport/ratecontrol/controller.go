@@ -61,6 +61,9 @@ type Controller struct {
 	isSearchLimited  bool
 	requiredRate     float64
 	packetInterval   time.Duration
+	// raisedShare is the argument of the last RaiseShare, which holds until raisedUntil.
+	raisedShare float64
+	raisedUntil time.Duration
 }
 
 // NewController returns a controller that starts at rate, and grows as fast as it can.
@@ -87,9 +90,10 @@ func (c *Controller) HasDrainedRecently(now time.Duration) bool {
 	return c.isDraining || now-c.drainedAt < 2*steadyTime
 }
 
-// RaiseShare raises the share and the rate to at least rate.
-func (c *Controller) RaiseShare(rate float64) {
-	c.rate, c.share = max(c.rate, rate), max(c.share, rate)
+// RaiseShare raises the share and the rate to at least rate. For drainTime, a lower throughput
+// without heavy loss is that of the former rate, and does not undo this.
+func (c *Controller) RaiseShare(now time.Duration, rate float64) {
+	c.rate, c.share, c.raisedShare, c.raisedUntil = max(c.rate, rate), max(c.share, rate), rate, now+drainTime
 }
 
 // SetPacketInterval sets the time between the packets of a link that fills its rate. It sees a queue that much later, so
@@ -115,6 +119,9 @@ func (c *Controller) IsStalled(now time.Duration) bool {
 // Observe applies a new estimate of the path. isSaturated says that the link sends all that the rate allows.
 func (c *Controller) Observe(now time.Duration, path Estimate, urgency float64, isSaturated bool, roundTrip time.Duration) {
 	throughput := max(path.Throughput, MinRate)
+	if now < c.raisedUntil && !path.HasHeavyLoss {
+		throughput = max(throughput, c.raisedShare)
+	}
 	c.congestion, c.urgency = path.Congestion, urgency
 	if c.congestion <= 2*drainedDelay || !isSaturated {
 		c.emptyAt = now
