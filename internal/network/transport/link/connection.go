@@ -22,6 +22,12 @@ const (
 	queueBatchRatio = 4
 )
 
+// transmission identifies a sent datagram.
+type transmission struct {
+	number uint64
+	sentAt time.Duration
+}
+
 // connection is the state of a link that both ends discard together.
 type connection struct {
 	link     *Link
@@ -34,8 +40,9 @@ type connection struct {
 
 	// The times of the last datagram, the last with a message or padding, and the last with each kind of frame.
 	sentAt, dataSentAt, pingedAt, watchSentAt, reportedAt time.Duration
-	// askedAt is the last time that an acknowledgement was needed for something else than a repeated ping.
-	askedAt time.Duration
+	// lastAwaited is the last datagram that needs an acknowledgement. Pings begin when that of timed is overdue.
+	// timed is the last datagram with data, and once that is acknowledged or lost, the lastAwaited of that moment.
+	timed, lastAwaited transmission
 	// watchedUntil is the time until which the peer expects heartbeats.
 	watchedUntil time.Duration
 	// discontinuities count the drops that change Status.Session, here and by the peer's report.
@@ -163,6 +170,10 @@ func (c *connection) findHiddenDelay() time.Duration {
 
 func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 	feedback, isNew := c.flight.readAck(now, frames)
+	// On a round trip above heartbeatInterval, a ping is always in flight while pings repeat, and must not prolong them.
+	if c.flight.unresolved > c.timed.number {
+		c.timed = c.lastAwaited
+	}
 	if !isNew {
 		return
 	}
@@ -211,7 +222,7 @@ func (c *connection) findPingTime(now time.Duration) time.Duration {
 	case c.flight.awaitedCount > 0:
 		// While acknowledgements make progress, datagrams are only queued, and pings would lengthen that queue.
 		pause := min(c.flight.smoothedRTT-c.getMinRTT(), ackSilence/4)
-		return max(c.askedAt+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval, c.flight.waitingSince+pause)
+		return max(c.timed.sentAt+c.flight.getAckTimeout(), c.pingedAt+heartbeatInterval, c.flight.waitingSince+pause)
 	}
 	return Never
 }
@@ -341,8 +352,10 @@ func (c *connection) appendDatagram(now time.Duration, buffer []byte) []byte {
 		essentialBytes += protocolBytes
 	}
 	c.budget.spend(now, byteCount, essentialBytes, classBytes[Bulk])
-	if hasData || c.flight.awaitedCount == 0 {
-		c.askedAt = now
+	if record.needsAck {
+		if c.lastAwaited = (transmission{c.flight.datagrams.tail, now}); hasData || c.flight.awaitedCount == 0 {
+			c.timed = c.lastAwaited
+		}
 	}
 	c.flight.add(record, byteCount, classBytes[Bulk])
 	c.sentAt = now
