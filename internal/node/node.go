@@ -21,6 +21,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/system/descriptor"
 	"github.com/sobel-market/livedge/internal/system/gcpacing"
+	"github.com/sobel-market/livedge/internal/system/hugepages"
 	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
@@ -44,6 +45,9 @@ func Run(ctx context.Context, settings config.Node, drain <-chan struct{}) error
 	n, err := newNode(settings)
 	if err != nil {
 		return err
+	}
+	if role := n.env.Self.Role; role == cluster.RoleRegional || role == cluster.RoleEdge {
+		hugepages.Advise()
 	}
 	if err := n.addRoleServices(); err != nil {
 		return fmt.Errorf("start node %s: %w", settings.Name, err)
