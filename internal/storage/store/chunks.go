@@ -12,7 +12,7 @@ import (
 
 // The chunk log has streamed frames until their parts are saved. A write's Record.Time is its sequence.
 var chunkSettings = logSettings{
-	name: "chunks", queueLimit: 32 << 20, commitInterval: 2 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true,
+	name: "chunks", queueLimit: 32 << 20, commitInterval: 2 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true, isTransient: true,
 }
 
 // maxChunkDelay is the wait of a live write in any log from which the disk has no time for chunks. They only shorten the delay, so parts go first.
@@ -21,9 +21,7 @@ const maxChunkDelay = 100 * time.Millisecond
 // isTooSlowForChunks reports whether a live write of any log has waited maxChunkDelay.
 func (s *Store) isTooSlowForChunks() bool {
 	return slices.ContainsFunc([]*partLog{s.indexLog, s.mediaLog, s.chunkLog}, func(log *partLog) bool {
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		return log.queue.getLiveDelay(time.Now()) > maxChunkDelay
+		return log.getLiveDelay() > maxChunkDelay
 	})
 }
 
@@ -40,8 +38,8 @@ func (s *Store) EnqueueChunk(encoded []byte) (sequence uint64) {
 
 // GetNextChunkSequence returns a sequence that no later result of EnqueueChunk is below.
 func (s *Store) GetNextChunkSequence() uint64 {
-	s.chunkLog.mutex.Lock()
-	defer s.chunkLog.mutex.Unlock()
+	s.chunkLog.queueMutex.Lock()
+	defer s.chunkLog.queueMutex.Unlock()
 	return uint64(s.chunkLog.lastSequence + 1)
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -46,6 +47,58 @@ func TestChunksOutliveARestartUntilTheyExpire(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, paths)
 	require.Zero(t, second.GetHealth().UsedBytes)
+}
+
+// sealChunkLog makes the next chunk start a segment.
+func (s *runningStore) sealChunkLog() {
+	s.chunkLog.fileMutex.Lock()
+	defer s.chunkLog.fileMutex.Unlock()
+	require.NoError(s.test, s.chunkLog.seal())
+}
+
+func TestChunkLogOverwritesItsExpiredFiles(t *testing.T) {
+	const commitSize = 2 * directAlignment
+	options := buildOptions(t.TempDir())
+	s := startStore(t, options)
+	s.chunkLog.segmentDuration = time.Hour
+	requireCountedSize := func(fileCount int) {
+		paths, _ := filepath.Glob(filepath.Join(options.Directory, "chunks-*"))
+		require.Len(t, paths, fileCount)
+		size := int64(0)
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			size += info.Size()
+		}
+		require.Equal(t, size, s.GetHealth().UsedBytes)
+	}
+	for sequence := range uint64(4) {
+		s.commitChunk(sequence + 1)
+	}
+	s.sealChunkLog()
+	s.commitChunk(5)
+	require.NoError(t, s.ExpireChunks(5))
+	s.sealChunkLog()
+	s.commitChunk(6)
+	requireCountedSize(2)
+	require.Greater(t, s.GetHealth().UsedBytes, int64(3*commitSize), "the second file keeps its blocks")
+
+	// A crash leaves the expired frames behind the new one.
+	crashed := buildOptions(filepath.Join(t.TempDir(), "parts"))
+	require.NoError(t, os.CopyFS(crashed.Directory, os.DirFS(options.Directory)))
+	restarted := startStore(t, crashed)
+	require.Equal(t, []uint64{5, 6}, restarted.listChunks())
+	require.EqualValues(t, 7, restarted.GetNextChunkSequence())
+
+	s.sealChunkLog()
+	requireCountedSize(2)
+	require.LessOrEqual(t, s.GetHealth().UsedBytes, int64(2*commitSize), "a sealed file has no expired frames")
+	s.commitChunk(7)
+	require.NoError(t, s.ExpireChunks(7))
+	requireCountedSize(3)
+	s.sealChunkLog()
+	require.NoError(t, s.ExpireChunks(8))
+	requireCountedSize(0)
 }
 
 func TestFullDiskRefusesChunks(t *testing.T) {

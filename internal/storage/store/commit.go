@@ -54,7 +54,9 @@ func (b *commitBuffers) encode(batch []replication.Write, target *activeSegment)
 		b.content = append(b.content, write.Payload[:getPayloadSize(write)]...)
 		offset, size := int(target.writtenSize)+start, len(b.content)-start
 		b.locations = append(b.locations, location{target.number, uint32(offset), uint32(size)})
-		target.table = appendTableRow(target.table, write, offset, size)
+		if !target.omitsTable {
+			target.table = append(appendTableLocation(target.table, offset, size), b.content[start+framePrefixSize:start+size-getPayloadSize(write)]...)
+		}
 	}
 	if target.isDirect {
 		b.content = append(b.content, make([]byte, -uint(len(b.content))%directAlignment)...)

@@ -141,7 +141,12 @@ func scanSegment(content []byte, salt uint32) (table []byte, damagedBytes int) {
 }
 
 func appendTableRow(table []byte, write *replication.Write, offset, size int) []byte {
-	return appendWriteHeader(binary.AppendUvarint(binary.AppendUvarint(table, uint64(offset)), uint64(size)), write)
+	return appendWriteHeader(appendTableLocation(table, offset, size), write)
+}
+
+// appendTableLocation appends the part of a row before the frame's header.
+func appendTableLocation(table []byte, offset, size int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(table, uint64(offset)), uint64(size))
 }
 
 // visitTable calls visit for each row of a table without its trailing checksum.

@@ -52,6 +52,8 @@ type logSettings struct {
 	isDirect bool
 	// isOrdered makes the log flush every write in order of arrival.
 	isOrdered bool
+	// isTransient is for a log whose writes expire within seconds. It has no tables, and overwrites its expired files.
+	isTransient bool
 }
 
 // partLog is a sequence of segments with one writer.
@@ -60,13 +62,17 @@ type partLog struct {
 	logSettings
 	wake chan struct{}
 
+	queueMutex sync.Mutex // guards the fields below
+	queue      writeQueue
+	// lastSequence is the highest of any chunk that has been queued or stored.
+	lastSequence int64
+
 	mutex    sync.Mutex // guards the fields below
-	queue    writeQueue
 	segments map[uint32]*segment
 	// blocks is keyed by the first slot of each block.
 	blocks map[media.PartKey]*locationBlock
-	// lastSequence is the highest of any chunk that has been queued or stored.
-	lastSequence int64
+	// spares are expired segments whose files the next ones take, oldest first.
+	spares []*segment
 
 	fileMutex  sync.Mutex // guards the fields below, and is held across file operations
 	active     *activeSegment
@@ -99,7 +105,8 @@ func (l *partLog) replay(restore func(replication.Write)) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", stored.path+segmentSuffix, err)
 		}
-		if damagedBytes > 0 {
+		// A reused file ends with the frames of its earlier segment.
+		if damagedBytes > 0 && !l.isTransient {
 			l.store.options.Logger.Warn("skipped torn or corrupt frames", "file", stored.path+segmentSuffix, "bytes", damagedBytes)
 		}
 	}
@@ -172,8 +179,8 @@ func decodePart(content []byte, salt uint32, key media.PartKey) (replication.Rec
 // a tenth less of it, so a backlog does not crowd out what the disk can keep up with.
 func (l *partLog) enqueue(write *replication.Write, priority Priority) bool {
 	size := getPayloadSize(write)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	if size > 0 && l.queue.unflushedBytes >= l.queueLimit-int(priority)*l.queueLimit/10 {
 		return false
 	}
@@ -195,8 +202,8 @@ func (l *partLog) enqueue(write *replication.Write, priority Priority) bool {
 
 // getDelays returns the results of writeQueue.getLag and writeQueue.getBacklogBytes.
 func (l *partLog) getDelays() (lag time.Duration, backlogBytes int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	now := time.Now()
 	return l.queue.getLag(now), l.queue.getBacklogBytes(now)
 }
@@ -211,10 +218,10 @@ func (l *partLog) run(ctx context.Context, onFlushed func([]replication.Write)) 
 		time.Sleep(time.Until(nextCommitAt))
 		clear(batch)
 		startedAt, urgentCount := time.Now(), 0
-		l.mutex.Lock()
+		l.queueMutex.Lock()
 		batch, urgentCount = l.queue.takeBatch(batch[:0], sizer.getLimit(), startedAt)
 		isQueueTaken := len(l.queue.deferred) == 0
-		l.mutex.Unlock()
+		l.queueMutex.Unlock()
 		if len(batch) == 0 {
 			select {
 			case <-l.wake:
@@ -269,13 +276,16 @@ func (l *partLog) commit(ctx context.Context, batch []replication.Write, urgentC
 	l.store.options.ObserveFlush(l.name, time.Since(startedAt))
 
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	payloadBytes := sumPayloadSizes(batch)
 	for position := range batch {
 		l.addFrame(target.segment, &batch[position], buffers.locations[position])
 	}
-	l.store.usedBytes.Add(target.writtenSize - target.size - int64(payloadBytes))
-	target.size = target.writtenSize
+	growth, payloadBytes := max(target.writtenSize-target.size, 0), sumPayloadSizes(batch)
+	target.size += growth
+	l.store.usedBytes.Add(growth - int64(payloadBytes))
+	l.mutex.Unlock()
+
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	l.queue.finishBatch(urgentCount, payloadBytes)
 	return nil
 }
@@ -302,11 +312,15 @@ func (l *partLog) openSegment() error {
 		return err
 	}
 	l.lastNumber++
-	created, err := createSegment(l.store.options.Directory, l.name, l.lastNumber)
+	spare := l.takeSpare()
+	created, err := createSegment(l.store.options.Directory, l.name, l.lastNumber, spare)
 	if err != nil {
+		if spare != nil {
+			l.store.usedBytes.Add(-spare.size)
+		}
 		return err
 	}
-	l.active, created.isDirect = created, l.isDirect && setDirect(created.file, true) == nil
+	l.active, created.isDirect, created.omitsTable = created, l.isDirect && setDirect(created.file, true) == nil, l.isTransient
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments[created.number] = created.segment
@@ -325,6 +339,7 @@ func (l *partLog) seal() error {
 	if l.active = nil; sealed == nil {
 		return nil
 	}
+	l.store.usedBytes.Add(min(sealed.writtenSize-sealed.size, 0))
 	return sealed.seal()
 }
 
@@ -336,7 +351,9 @@ func (l *partLog) close() error {
 	for _, stored := range l.segments {
 		stored.closeReader()
 	}
-	return l.seal()
+	spares := l.spares
+	l.spares = nil
+	return errors.Join(l.seal(), l.removeSegments(spares))
 }
 
 // expire deletes the sealed segments that hold nothing from cutoff on.
@@ -358,8 +375,15 @@ func (l *partLog) expire(cutoff int64) error {
 	if len(expired) > 0 {
 		maps.DeleteFunc(l.blocks, func(_ media.PartKey, block *locationBlock) bool { return block.newestTime < cutoff })
 	}
+	if l.isTransient {
+		expired = l.keepSpares(expired)
+	}
 	l.mutex.Unlock()
-	for _, candidate := range expired {
+	return errors.Join(err, l.removeSegments(expired))
+}
+
+func (l *partLog) removeSegments(segments []*segment) (err error) {
+	for _, candidate := range segments {
 		l.store.usedBytes.Add(-candidate.size)
 		err = errors.Join(err, candidate.remove())
 	}

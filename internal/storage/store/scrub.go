@@ -135,8 +135,8 @@ func (s *scrubber) getPause(readDuration time.Duration) time.Duration {
 }
 
 func (l *partLog) getLiveDelay() time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	return l.queue.getLiveDelay(time.Now())
 }
 

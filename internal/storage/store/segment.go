@@ -51,10 +51,10 @@ func (s *segment) includeTime(unixMilliseconds int64) {
 // activeSegment is the segment that a log appends to.
 type activeSegment struct {
 	*segment
-	file      *os.File
-	createdAt time.Time
-	isDirect  bool
-	// flushedSize <= writtenSize.
+	file                 *os.File
+	createdAt            time.Time
+	isDirect, omitsTable bool
+	// flushedSize <= writtenSize. A reused file can be larger.
 	flushedSize, writtenSize int64
 	table                    []byte
 	// flushedTableSize is the part of table that describes flushed frames.
@@ -146,23 +146,41 @@ func (s *segment) closeReader() {
 	}
 }
 
+func (s *segment) removeTable() error {
+	if err := os.Remove(s.path + tableSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 func (s *segment) remove() error {
 	s.closeReader()
-	if err := os.Remove(s.path + tableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.removeTable(); err != nil {
 		return err
 	}
 	return os.Remove(s.path + segmentSuffix)
 }
 
-func createSegment(directory, name string, number uint32) (*activeSegment, error) {
+// createSegment takes the file of spare, unless that is nil, and deletes it after an error. The new salt invalidates its frames.
+func createSegment(directory, name string, number uint32, spare *segment) (*activeSegment, error) {
 	created := &segment{number: number, salt: rand.Uint32()}
 	created.path = filepath.Join(directory, fmt.Sprintf(segmentNameFormat, name, number, created.salt))
-	file, err := os.OpenFile(created.path+segmentSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
+	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	if spare != nil {
+		if err := errors.Join(spare.removeTable(), os.Rename(spare.path+segmentSuffix, created.path+segmentSuffix)); err != nil {
+			return nil, errors.Join(err, spare.remove())
+		}
+		flags, created.size = os.O_WRONLY, spare.size
 	}
-	if err := flushPath(directory); err != nil {
-		return nil, errors.Join(err, file.Close())
+	file, err := os.OpenFile(created.path+segmentSuffix, flags, 0o600)
+	if err == nil {
+		if err = flushPath(directory); err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	if err != nil {
+		_ = created.remove() // There may be no file.
+		return nil, err
 	}
 	created.isActive.Store(true)
 	return &activeSegment{segment: created, file: file, createdAt: time.Now(), table: encodeFileHeader(tableMagic), flushedTableSize: fileHeaderSize}, nil
@@ -183,14 +201,17 @@ func (a *activeSegment) write(content []byte) error {
 	return err
 }
 
-// seal closes the segment, and writes its table if every frame is flushed.
-func (a *activeSegment) seal() error {
-	if a.flushedSize == a.writtenSize {
+// seal closes the segment without the rest of a reused file, and writes its table if every frame is flushed.
+func (a *activeSegment) seal() (err error) {
+	if a.size > a.writtenSize {
+		a.size, err = a.writtenSize, a.file.Truncate(a.writtenSize)
+	}
+	if a.flushedSize == a.writtenSize && !a.omitsTable {
 		a.writeTable(a.table[:a.flushedTableSize])
 	}
 	a.sealedAt = time.Now()
 	a.isActive.Store(false)
-	return a.file.Close()
+	return errors.Join(err, a.file.Close())
 }
 
 // readFromDisk returns what the disk holds of the file at path. An earlier process may
