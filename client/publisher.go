@@ -112,7 +112,10 @@ type PublisherStats struct {
 	// ConnectionError describes the latest failed connection, or is empty.
 	ConnectionError string
 	// TargetBitrate is the latest argument of OnTargetBitrate, or 0.
-	TargetBitrate                               int
+	TargetBitrate int
+	// IsReplaced is true once a newer publisher has the channel. This one discards
+	// further frames, and stops with ErrReplaced when the earlier ones are saved.
+	IsReplaced                                  bool
 	RoundTrip                                   time.Duration
 	BacklogBytes                                int
 	WrittenFrames, SavedFrames, DiscardedFrames [media.TrackCount]uint64
@@ -152,6 +155,8 @@ type Publisher struct {
 	session        uint64
 	finish         *publish.Finish
 	isFinishEchoed bool
+	// replacement is the refusal with which p stops once its backlog is empty, or nil.
+	replacement error
 	// flushRequest is set during a Flush. emptied, unless it is nil, is closed when the backlog is empty.
 	flushRequest *publish.Finish
 	emptied      chan struct{}
@@ -260,7 +265,10 @@ func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig) err
 	case config == nil || len(config.Data) == 0:
 		return fmt.Errorf("track %s has no configuration: call Configure first", frame.Track)
 	}
-	if p.intake.numbers[frame.Track].writtenCount++; frame.Track == TrackAudio {
+	if p.intake.numbers[frame.Track].writtenCount++; p.replacement != nil {
+		p.queueReports(p.intake.numbers[frame.Track].skipFrame(frame.Track, p.backlog.tracks[frame.Track].end()))
+		return nil
+	} else if frame.Track == TrackAudio {
 		times.Duration = p.intake.audioDuration
 	}
 	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config, isRecordOnly: recordedConfig != nil}})
@@ -374,6 +382,10 @@ func (p *Publisher) waitForDrain(ctx context.Context, drained <-chan struct{}) e
 }
 
 func (p *Publisher) signalIfDrained() {
+	if p.replacement != nil && p.backlog.isEmpty() {
+		p.cancel(p.replacement)
+		return
+	}
 	if p.emptied != nil && p.backlog.isEmpty() {
 		close(p.emptied)
 		p.emptied = nil
@@ -415,7 +427,7 @@ func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 func (p *Publisher) Stats() PublisherStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	stats := PublisherStats{BacklogBytes: p.backlog.bytes + p.backlog.heldBytes, ConnectionError: p.connectionError, TargetBitrate: p.targetBitrate}
+	stats := PublisherStats{BacklogBytes: p.backlog.bytes + p.backlog.heldBytes, ConnectionError: p.connectionError, TargetBitrate: p.targetBitrate, IsReplaced: p.replacement != nil}
 	for track := range p.backlog.tracks {
 		queue, numbers := &p.backlog.tracks[track], &p.intake.numbers[track]
 		stats.WrittenFrames[track], stats.SavedFrames[track], stats.DiscardedFrames[track] = numbers.writtenCount, queue.savedCount, queue.discardedCount+numbers.skippedCount

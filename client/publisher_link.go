@@ -277,6 +277,7 @@ func (p *Publisher) handleMessage(reports []Acknowledgement, link *nodeLink, lan
 	switch message := message.(type) {
 	case publish.Refusal:
 		p.handleRefusal(link, message)
+		p.signalIfDrained()
 		return reports, message
 	case publish.Route:
 		p.handleRoute(link, message)

@@ -213,9 +213,11 @@ func (p *Publisher) sendStart() {
 	p.resetTakeover(time.Now())
 	p.backlog.requireKeyframes()
 	p.queueDiscards(p.backlog.discardUndecodable(nil))
-	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version, IsOnNode: p.options.IsOnNode}
+	start := publish.Start{Term: origin.route.Term, Session: p.session, Version: publish.Version, IsOnNode: p.options.IsOnNode, IsReplaced: p.replacement != nil}
 	origin.sender = newSender(uint64(time.Since(p.startTime)), origin.route)
-	origin.sender.start(&p.backlog, time.Since(p.startTime))
+	if origin.sender.start(&p.backlog, time.Since(p.startTime)); start.IsReplaced {
+		origin.sender.markReplaced(&p.backlog)
+	}
 	for track := range p.backlog.tracks {
 		start.FirstUnacknowledged[track] = max(p.backlog.tracks[track].first, origin.sender.tracks[track].nextBacklog)
 	}
@@ -289,7 +291,9 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 // the registry lags behind the origin's.
 func (p *Publisher) handleRefusal(link *nodeLink, refusal publish.Refusal) {
 	isLocal := refusal.Code == publish.CodeUnauthorized || refusal.Code == publish.CodeUnknownChannel
-	if !isLocal || link == p.active || p.active == nil && (len(p.replicaURLs) == 0 || time.Since(p.originHeardAt) > pongTimeout) {
+	if refusal.Code == publish.CodeReplaced {
+		p.handleReplacement(link, refusal)
+	} else if !isLocal || link == p.active || p.active == nil && (len(p.replicaURLs) == 0 || time.Since(p.originHeardAt) > pongTimeout) {
 		p.cancel(refusal)
 	}
 }

@@ -24,7 +24,9 @@ type sender struct {
 	startedAt time.Duration
 	// isInOrder is true for an origin of protocol version 1, which needs every header in order and grants no credit.
 	isInOrder bool
-	tracks    [media.TrackCount]trackSender
+	// isReplaced is publish.Start.IsReplaced.
+	isReplaced bool
+	tracks     [media.TrackCount]trackSender
 	// renditionCount is publish.Credit.RenditionCount.
 	renditionCount int
 	sentFinish     *publish.Finish

@@ -134,7 +134,7 @@ func (p *Publisher) measureDelay() time.Duration {
 // checkAcknowledgements asks a standby to replace an origin that is late.
 func (p *Publisher) checkAcknowledgements(now time.Time) {
 	var delay time.Duration
-	if p.active != nil {
+	if p.active != nil && p.replacement == nil {
 		delay = p.measureDelay()
 	}
 	switch {

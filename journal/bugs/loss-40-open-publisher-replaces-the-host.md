@@ -6,6 +6,6 @@
 
 **Fix.** As in Go, the first frame requests the Start, and so does a finish that ends the show.
 
-**Left.** A replaced publisher still drops its backlog, as `TestReplacedPublisherSavesItsBacklog` shows. The clients tester, a model, found that a gateway continues its old session for a restarted encoder, which therefore loses to a host that took over in between.
-
 **Tests.** "a publisher replaces no host before its first frame" and "finish(false) without a frame replaces no host", in `publisher/test/frame-publisher.test.ts`. Both failed first.
+
+[A replaced host's backlog](loss-40-backlog-of-a-replaced-host.md) was the other part of this bug.

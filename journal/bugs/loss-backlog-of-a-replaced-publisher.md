@@ -8,6 +8,6 @@
 
 **Cost.** A publisher that restarts during an outage returns up to 1.5 s later.
 
-**Limit.** What the older host has not sent by then is not saved, and it gets `ErrReplaced`. A longer wait would keep the newer host's live audio off the air. Serving both sessions at once was rejected, because a new generation has no slots for the older one once the newer one's entries exist.
+**Limit,** since [removed](loss-40-backlog-of-a-replaced-host.md). What the older host has not sent by then is not saved, and it gets `ErrReplaced`. A longer wait would keep the newer host's live audio off the air. Serving both sessions at once was rejected, because a new generation has no slots for the older one once the newer one's entries exist.
 
 **Test.** `TestSessionThatStartedInAnOutageWaitsForTheBacklogOfItsPredecessor`.

@@ -238,6 +238,8 @@ class SellerPage {
     // An outcome with the same cause also has the number of lost frames.
     const refusal = this.poller.refusal && !this.broadcast && describeFailure(this.poller.refusal);
     if (refusal) return refusal[0] === this.outcome?.[0] ? this.outcome : refusal;
+    if (this.broadcast?.getStats().isReplaced)
+      return ["Another device has taken over this show", "Keep this page open until what it has captured is uploaded."];
     if (this.deviceError) return this.deviceError;
     for (const [kind, name] of [
       ["video", "camera"],
@@ -258,6 +260,7 @@ class SellerPage {
   private render(): void {
     const stats = this.broadcast?.getStats();
     if (this.phase === "connecting" && stats?.savedFrames) [this.phase, this.phaseStartTime] = ["live", performance.now()];
+    if (stats?.isReplaced && this.phase !== "saving") [this.phase, this.phaseStartTime] = ["saving", performance.now()];
     const { phase, devices } = this;
     const phaseDuration = performance.now() - this.phaseStartTime;
     const uplink = stats && describeUplink(stats);

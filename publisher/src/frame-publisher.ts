@@ -54,6 +54,8 @@ export interface PublisherStats {
   /** The size of the unacknowledged frames, and the wait of the live ones among them. */
   backlogBytes: number;
   saveDelayMs: number;
+  /** True once a newer publisher has the channel. This one stops when its earlier frames are saved. */
+  isReplaced: boolean;
   writtenFrames: number;
   savedFrames: number;
   discardedFrames: number;
@@ -120,9 +122,9 @@ export class FramePublisher {
     if (queue.config?.join() !== config.join()) queue.config = config;
   }
 
-  /** Queues frame. It does nothing after finish, or once the publisher has stopped. */
+  /** Queues frame. It does nothing after finish, or once the publisher is replaced or has stopped. */
   writeFrame({ track, keyframe, decodeTime, captureTime, data }: EncodedFrame): void {
-    if (this.isStopped || this.finishRequest) return;
+    if (this.isStopped || this.finishRequest || this.router.replacement) return;
     if (!this.backlog.getQueue(track).config) throw new Error(`track ${track} has no configuration: call configure first`);
     const isVideo = isVideoTrack(track);
     const maxSize = isVideo ? MAX_VIDEO_FRAME_SIZE : MAX_AUDIO_FRAME_SIZE;
@@ -166,6 +168,7 @@ export class FramePublisher {
       targetBitrate: router.targetBitrate,
       backlogBytes: backlog.byteCount,
       saveDelayMs: Math.max(backlog.measureAudioDelay(), backlog.measureVideoDelay()),
+      isReplaced: router.replacement !== undefined,
       writtenFrames: sumTracks("end"),
       savedFrames: sumTracks("savedCount"),
       discardedFrames: sumTracks("discardedCount"),
@@ -210,7 +213,8 @@ export class FramePublisher {
     queueMicrotask(() => {
       this.isSendScheduled = false;
       this.router.active?.sendMedia(this.getTime(), this.finishRequest);
-      if (this.isFinishEchoed && this.backlog.byteCount === 0) this.stop(undefined);
+      const { replacement } = this.router;
+      if ((this.isFinishEchoed || replacement) && this.backlog.byteCount === 0) this.stop(replacement);
     });
   }
 

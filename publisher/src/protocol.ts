@@ -49,7 +49,7 @@ export type HostMessage =
   | { type: "hello"; lane: Lane; channel: string; streamKey: string }
   | { type: "ping"; value: number }
   | { type: "claim"; reason: number }
-  | { type: "start"; term: Term; session: number; firstUnacknowledged: number[] }
+  | { type: "start"; term: Term; session: number; firstUnacknowledged: number[]; isReplaced?: boolean }
   | { type: "config"; track: number; data: Uint8Array }
   | { type: "frame"; frame: FrameFields; data: Uint8Array; isBacklog: boolean }
   | { type: "fragment"; track: number; number: number; size: number; offset: number; data: Uint8Array }
@@ -122,6 +122,8 @@ export class MessageWriter {
       case "start":
         this.writeUnsigned(message.term.generation, message.term.epoch, message.session);
         this.writeUnsigned(...message.firstUnacknowledged, PROTOCOL_VERSION);
+        // The first field is is_on_node.
+        if (message.isReplaced) this.writeUnsigned(0, 1);
         return 7;
       case "config":
         this.writeUnsigned(message.track, message.data.length);

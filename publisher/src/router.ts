@@ -51,6 +51,8 @@ export class Router implements LinkOwner {
   targetBitrate = 0;
   /** Describes the latest failed connection. */
   connectionError = "";
+  /** Set once a newer publisher has the channel. This one then only sends its backlog. */
+  replacement: PublishError | undefined;
   /** In the order of their round trips. */
   private links: Link[] = [];
   private replicaUrls: string[] = [];
@@ -221,7 +223,7 @@ export class Router implements LinkOwner {
     const standbys = this.links
       .filter((link) => link !== this.active && this.isReplica(link))
       .map((link) => ({ ...link.state, link }));
-    const delays = this.active ? [this.backlog.measureAudioDelay(), this.backlog.measureVideoDelay()] : [];
+    const delays = this.active && !this.replacement ? [this.backlog.measureAudioDelay(), this.backlog.measureVideoDelay()] : [];
     const claim = this.takeover.planClaim(delays[0] ?? 0, delays[1] ?? 0, standbys, now);
     claim?.[0].link.send(CONTROL_LANE, { type: "claim", reason: claim[1] });
   }
@@ -271,8 +273,10 @@ export class Router implements LinkOwner {
   private handleRefusal(link: Link, error: PublishError, now: number): void {
     const isLocal = error.code === "unauthorized" || error.code === "unknown-channel";
     const hasNoOrigin = !this.active && (this.replicaUrls.length === 0 || now - this.originHeardAt > PONG_TIMEOUT);
-    if (!isLocal || link === this.active || hasNoOrigin) this.owner.stop(error);
-    else link.disconnect(error.message);
+    // An origin of an earlier release also refuses the Start that has is_replaced.
+    if (error.code === "replaced" && !link.state.sender?.isReplaced) this.replacement = error;
+    else if (!isLocal || link === this.active || hasNoOrigin) this.owner.stop(error);
+    link.disconnect(error.message);
   }
 
   /**
@@ -318,7 +322,14 @@ export class Router implements LinkOwner {
     ];
     // A full video window would keep audio late, and so cause the next change of origin.
     if (isUplinkSlow) [state.window.size, state.controlBackloggedAt] = [MIN_VIDEO_WINDOW, now];
-    const start: HostMessage = { type: "start", term, session: this.session, firstUnacknowledged };
+    if (this.replacement) state.sender.markReplaced();
+    const start: HostMessage = {
+      type: "start",
+      term,
+      session: this.session,
+      firstUnacknowledged,
+      isReplaced: state.sender.isReplaced,
+    };
     origin.send(CONTROL_LANE, start);
     origin.send(VIDEO_LANE, start);
     this.owner.report(discards);

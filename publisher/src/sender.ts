@@ -77,6 +77,8 @@ class TrackSender {
 export class Sender {
   /** True once the origin has acknowledged what was saved before the Start. */
   isResumed = false;
+  /** True if the Start had is_replaced. */
+  isReplaced = false;
   private readonly tracks: TrackSender[];
   /** The video tracks from the lowest up. */
   private readonly renditions: TrackSender[];
@@ -102,6 +104,12 @@ export class Sender {
     );
     if (!hasLivePoint && backlog.byteCount > 0) backlog.resumedAt = startedAt - RESUME_LAG;
     this.skipFrames(Math.max(startedAt - MAX_LIVE_LAG, backlog.resumedAt));
+  }
+
+  /** Makes every frame backlog. */
+  markReplaced(): void {
+    this.isReplaced = true;
+    this.skipFrames(Infinity);
   }
 
   addCredit(byteCount: number, renditionCount: number): void {

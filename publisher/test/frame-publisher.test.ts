@@ -167,6 +167,22 @@ test("only the origin's refusal of the key stops the publisher", async (context)
   await assert.rejects(publisher.finish(true), { code: "unauthorized" });
 });
 
+for (const origin of ["current", "earlier release"] as const) {
+  test(`a publisher that is replaced in an outage stops after its backlog (${origin})`, async (context) => {
+    const { cluster, publisher, run } = await startShow(context);
+    await run(2000);
+    for (const url of cluster.replicaUrls) cluster.silentUrls.add(url);
+    await run(10_000);
+    const writtenBeforeReturn = publisher.getStats().writtenFrames;
+    cluster.replacedOrigin = origin;
+    cluster.silentUrls.clear();
+    await run(5000);
+    const { savedFrames, isReplaced } = publisher.getStats();
+    assert.deepEqual([savedFrames >= writtenBeforeReturn, isReplaced, cluster.sockets.size], [origin === "current", true, 0]);
+    assert.equal((await publisher.done)?.code, "replaced");
+  });
+}
+
 test("the publisher never returns to an earlier generation", async (context) => {
   const { cluster, publisher, run } = await startShow(context);
   await run(1000);

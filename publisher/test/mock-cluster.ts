@@ -55,6 +55,8 @@ export class MockCluster {
   resentCount = 0;
   backlogCount = 0;
   hasEnded = false;
+  /** Unless it is undefined, a newer session publishes. An origin of an earlier release takes no backlog then. */
+  replacedOrigin: "current" | "earlier release" | undefined;
   private originUrl = "";
   private epoch = 0;
   private now = 1000;
@@ -148,6 +150,8 @@ export class MockCluster {
       this.send(socket, 5, first, 2 * (this.clockOffset + 1000 * this.now));
     } else if (type === 6 && (!this.originUrl || this.silentUrls.has(this.originUrl))) {
       this.moveOrigin(socket.url);
+    } else if (type === 7 && this.replacedOrigin && (decodeVarints(body, 14)[13] !== 1 || this.replacedOrigin !== "current")) {
+      this.send(socket, 3, 2, "replaced");
     } else if (type === 7) {
       socket.epoch = second;
       this.sessions.add(third);

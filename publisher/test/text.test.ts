@@ -10,6 +10,7 @@ const HEALTHY: BroadcastStats = {
   targetBitrate: 1e7,
   backlogBytes: 60_000,
   saveDelayMs: 250,
+  isReplaced: false,
   writtenFrames: 100,
   savedFrames: 90,
   discardedFrames: 0,

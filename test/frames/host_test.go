@@ -101,7 +101,7 @@ type writtenFrame struct {
 	isSaved, isDiscarded bool
 	// isShown is true if a viewer got the frame as a saved one.
 	isShown bool
-	// mayBeLost is true for the frames of a host that was replaced, or that has a small backlog.
+	// mayBeLost is true for the frames of a host that has a small backlog.
 	mayBeLost bool
 }
 
@@ -158,9 +158,6 @@ func (h *host) publish(runs []encoderRun) {
 			h.finishPublisher(previous, true)
 			h.startPublisher()
 		case run.Transition == replaceHost:
-			for _, frame := range slices.Concat(h.sessionFrames[:]...) {
-				frame.mayBeLost = true
-			}
 			h.replaced.Go(func() { h.finishPublisher(previous, false) })
 			// A session starts at its first contact, so the previous host must have had that.
 			for previous.Err() == nil && previous.ListReplicaURLs() == nil {

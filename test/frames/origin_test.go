@@ -76,6 +76,13 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 			return n.machine.GetSlotState(stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
 		},
 		Acknowledge: func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
+		AcknowledgeReplaced: func(session uint64, acknowledgement publish.Acknowledgement) {
+			for _, lane := range started.listReplacedHosts() {
+				if lane.start.Session == session {
+					lane.send(acknowledgement)
+				}
+			}
+		},
 		OnEntrySaved: func(entry *media.IndexEntry) {
 			started.lastSaved = entry
 			for _, event := range entry.Events {
@@ -90,10 +97,31 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 
 func (o *origin) tick() {
 	o.grantCredit()
+	for _, lane := range o.listReplacedHosts() {
+		if !lane.isResumed && lane.replaced.Resume() {
+			lane.isResumed = true
+			lane.send(publish.Resume{Term: o.term})
+		} else if lane.requestedBytes > 0 {
+			credit := publish.Credit{Bytes: o.node.machine.TakeBacklogCredit(o.stream, lane.requestedBytes)}
+			lane.requestedBytes -= credit.Bytes
+			lane.send(credit)
+		}
+	}
 	if o.cutter.Tick(time.Now()); o.finish != nil && o.host != nil && o.cutter.IsSettled() {
 		o.host.send(*o.finish)
 		o.finish = nil
 	}
+}
+
+// listReplacedHosts returns their control lanes.
+func (o *origin) listReplacedHosts() (lanes []*connection) {
+	for lane := range o.node.connections {
+		if lane.replaced != nil && lane.start.Term == o.term && lane.lane == publish.LaneControl {
+			lanes = append(lanes, lane)
+		}
+	}
+	slices.SortFunc(lanes, func(a, b *connection) int { return cmp.Compare(a.start.Session, b.start.Session) })
+	return lanes
 }
 
 // grantCredit draws a shortage of CPU time about every 15 s, which withholds renditions and credit for up to 5 s.
@@ -151,6 +179,9 @@ type connection struct {
 	configs [media.TrackCount]media.TrackConfig
 	// outbox is nil once the connection is closed.
 	outbox chan queuedMessage
+	// replaced is set from a Start with IsReplaced on, and isResumed once that is answered.
+	replaced  *timeline.ReplacedHost
+	isResumed bool
 }
 
 type queuedMessage struct {
@@ -260,7 +291,7 @@ func (n *node) handleMessage(lane *connection, message publish.Message) {
 			n.origin.startSession(lane)
 		}
 	}
-	if o := n.origin; o != nil && lane.start.Term == o.term && lane.start.Session == o.cutter.Session() && (lane == o.host || lane.lane == publish.LaneVideo) {
+	if o := n.origin; o != nil && lane.start.Term == o.term && (lane.replaced != nil || lane.start.Session == o.cutter.Session() && (lane == o.host || lane.lane == publish.LaneVideo)) {
 		if err := o.handleMessage(lane, message); err != nil {
 			n.t.Errorf("the origin refuses the host: %v", err)
 		}
@@ -268,6 +299,11 @@ func (n *node) handleMessage(lane *connection, message publish.Message) {
 }
 
 func (o *origin) startSession(lane *connection) {
+	if lane.start.IsReplaced {
+		// The hosts of a schedule never capture at the same time.
+		lane.replaced, lane.isResumed = o.cutter.NewReplacedHost(lane.start, time.Now()), false
+		return
+	}
 	replaced, current := publish.Refusal{Code: publish.CodeReplaced, Reason: client.ErrReplaced.Error()}, o.cutter.Session()
 	if lane.start.Session < cmp.Or(current, o.node.previousSession) {
 		lane.send(replaced)
@@ -288,15 +324,23 @@ func (o *origin) startSession(lane *connection) {
 }
 
 func (o *origin) handleMessage(lane *connection, message publish.Message) error {
+	if _, isRequest := message.(publish.CreditRequest); lane.replaced != nil && lane.lane == publish.LaneControl && !isRequest {
+		return nil
+	}
 	switch message := message.(type) {
 	case publish.Fragment:
+		if lane.replaced != nil {
+			return lane.replaced.AddVideoData(message.Track, message.Number, message.Data)
+		}
 		return o.cutter.AddVideoData(message.Track, message.Number, message.Data)
 	case publish.Config:
 		if lane.configs[message.Track] = media.TrackConfig(message); lane.lane == publish.LaneControl {
 			return o.cutter.Configure(media.TrackConfig(message))
 		}
 	case publish.Frame:
-		if lane.lane == publish.LaneVideo {
+		if lane.replaced != nil {
+			return lane.replaced.AddBacklogFrame(message, lane.configs[message.Track], time.Now())
+		} else if lane.lane == publish.LaneVideo {
 			return o.cutter.AddBacklogFrame(message, lane.configs[message.Track], time.Now())
 		}
 		return o.cutter.AddFrame(message, time.Now())

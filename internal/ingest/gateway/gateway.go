@@ -117,7 +117,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 		logger = logger.With("defects", defectCounts)
 	}
 	if lease != nil {
-		drain.Go(func() { g.publishers.releaseLease(lease, logger) })
+		drain.Go(func() { g.publishers.releaseLease(ctx, lease, logger) })
 	}
 	if isDisconnect(err) {
 		logger.Info("encoder disconnected", "cause", err)

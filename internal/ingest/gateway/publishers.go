@@ -14,6 +14,8 @@ import (
 const (
 	// handoverDelay is how long a publisher has to save its backlog once the next encoder has connected, or the gateway stops.
 	handoverDelay = time.Second
+	// maxDrainingPublishers limits a stream's publishers that only save a backlog. Each has two connections to every replica.
+	maxDrainingPublishers = 3
 	// maxLearnedURLs limits the replica URLs that a gateway remembers.
 	maxLearnedURLs = 8
 )
@@ -21,8 +23,8 @@ const (
 // streamID identifies the connections that may continue each other's publisher.
 type streamID struct{ channel, streamKey string }
 
-// publisherLease is one connection's exclusive use of its stream's publisher. A new
-// session would make the origin refuse the backlog of the old one, so the next connection continues it.
+// publisherLease is one connection's exclusive use of its stream's publisher. The next connection starts a new session, which
+// is newer than any host that has taken over meanwhile. At maxDrainingPublishers it continues the publisher instead.
 type publisherLease struct {
 	id streamID
 	// ctx ends with the gateway, or with the cause client.ErrReplaced when the stream's next connection arrives.
@@ -40,11 +42,13 @@ type publisherLease struct {
 type publisherTable struct {
 	mutex  sync.Mutex // guards the fields below
 	leases map[streamID]*publisherLease
+	// drainingCounts has the number of publishers of each stream that outlive their lease.
+	drainingCounts map[streamID]int
 	// learnedURLs are replicas that closed publishers knew, the most recent first.
 	learnedURLs []string
 }
 
-// acquireLease replaces the stream's current connection, and takes its publisher if that still has a backlog.
+// acquireLease replaces the stream's current connection. It waits up to handoverDelay for the backlog of that.
 func (t *publisherTable) acquireLease(ctx context.Context, id streamID) *publisherLease {
 	return t.takeLease(ctx, id, true)
 }
@@ -64,7 +68,7 @@ func (t *publisherTable) takeLease(ctx context.Context, id streamID, replacesCon
 	lease := &publisherLease{id: id, handover: make(chan *client.Publisher, 1)}
 	lease.ctx, lease.replace = context.WithCancelCause(ctx)
 	if t.leases == nil {
-		t.leases = map[streamID]*publisherLease{}
+		t.leases, t.drainingCounts = map[streamID]*publisherLease{}, map[streamID]int{}
 	}
 	t.leases[id] = lease
 	t.mutex.Unlock()
@@ -81,9 +85,9 @@ func (t *publisherTable) setPublisher(lease *publisherLease, publisher *client.P
 	lease.publisher = publisher
 }
 
-// releaseLease waits until the backlog is saved or has expired, unless the next connection takes it.
+// releaseLease waits until the backlog is saved or has expired, unless the next connection takes it or ctx ends.
 // It leaves the show open, because an encoder does not tell the end of a show from a reconnect.
-func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger) {
+func (t *publisherTable) releaseLease(ctx context.Context, lease *publisherLease, logger *slog.Logger) {
 	defer lease.replace(nil)
 	t.mutex.Lock()
 	lease.isReleased = true
@@ -91,10 +95,7 @@ func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger
 	publisher := lease.publisher
 	var err error
 	if publisher != nil {
-		flushContext, cancel := context.WithCancel(context.WithoutCancel(lease.ctx))
-		defer cancel()
-		defer context.AfterFunc(lease.ctx, func() { time.AfterFunc(handoverDelay, cancel) })()
-		err = publisher.Flush(flushContext)
+		err = flushPublisher(lease.ctx, publisher)
 	}
 	t.mutex.Lock()
 	hasSuccessor := t.leases[lease.id] != lease
@@ -104,8 +105,13 @@ func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger
 	if publisher != nil {
 		t.learnedURLs = joinURLs(publisher.ListReplicaURLs(), t.learnedURLs)
 	}
+	hasBacklog := hasSuccessor && errors.Is(err, context.Canceled)
+	isContinued := hasBacklog && t.drainingCounts[lease.id] >= maxDrainingPublishers && !publisher.Stats().IsReplaced
+	if hasBacklog && !isContinued {
+		t.drainingCounts[lease.id]++
+	}
 	t.mutex.Unlock()
-	if hasSuccessor && errors.Is(err, context.Canceled) {
+	if isContinued {
 		logger.Info("the next connection continues the backlog", "backlog_bytes", publisher.Stats().BacklogBytes)
 		publisher.RemoveTracks()
 		lease.handover <- publisher
@@ -114,6 +120,13 @@ func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger
 	lease.handover <- nil
 	if publisher == nil {
 		return
+	} else if hasBacklog {
+		err = flushPublisher(ctx, publisher)
+		t.mutex.Lock()
+		if t.drainingCounts[lease.id]--; t.drainingCounts[lease.id] == 0 {
+			delete(t.drainingCounts, lease.id)
+		}
+		t.mutex.Unlock()
 	}
 	publisher.Close()
 	if stats := publisher.Stats(); stats.SavedFrames != stats.WrittenFrames {
@@ -123,6 +136,14 @@ func (t *publisherTable) releaseLease(lease *publisherLease, logger *slog.Logger
 		}
 		logger.Warn("some of the encoder's frames are not saved", "frame_count", unsavedCount, "backlog_bytes", stats.BacklogBytes, "error", err)
 	}
+}
+
+// flushPublisher waits for the backlog of publisher until handoverDelay after the end of ctx.
+func flushPublisher(ctx context.Context, publisher *client.Publisher) error {
+	flushContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(handoverDelay, cancel) })()
+	return publisher.Flush(flushContext)
 }
 
 // listLearnedURLs returns replicas that running or closed publishers know. Any regional node accepts any channel.

@@ -27,6 +27,8 @@ func (m *saveMonitor) checkSaves(now time.Time) error {
 	m.previous = stats
 	duration := now.Sub(m.savedAt).Round(time.Second)
 	switch {
+	case stats.IsReplaced:
+		return client.ErrReplaced
 	case m.savedAt.IsZero() || stats.SavedFrames != previous.SavedFrames || previous.BacklogBytes == 0:
 		if m.hasWarned && stats.SavedFrames != previous.SavedFrames {
 			m.logger.Info("the encoder's frames are being saved again", "duration", duration)

@@ -70,9 +70,8 @@ func (c *Cutter) settleSlot(session *session, notice media.SaveNotice) {
 		if saved.release(); notice.Track != media.TrackIndex {
 			saved.hash = notice.Hash
 		}
-		if saved.isSaved, saved.changedAt = true, c.tickedAt; !session.isRestored {
-			c.acknowledgeRange(saved)
-		}
+		saved.isSaved, saved.changedAt = true, c.tickedAt
+		c.acknowledgeRange(saved)
 	}
 	delete(session.unsaved, key)
 }
@@ -95,11 +94,20 @@ func (c *Cutter) acknowledgeRange(saved *frameRange) {
 	if saved.slot.track == media.GetBacklogTrack(saved.input.track) {
 		acknowledgement.IsBacklog, acknowledgement.PartIndex = true, media.ToBacklogIndex(saved.slot.index)
 	}
-	c.options.Acknowledge(acknowledgement)
+	c.acknowledge(saved.input.session, acknowledgement)
 }
 
-func (c *Cutter) repeatAcknowledgements(start publish.Start) {
-	for track, input := range c.session.inputs {
+// acknowledge passes an outcome to the host of session.
+func (c *Cutter) acknowledge(session *session, acknowledgement publish.Acknowledgement) {
+	if !session.isRestored && !session.isReplaced {
+		c.options.Acknowledge(acknowledgement)
+	} else if session.isRestored && c.options.AcknowledgeReplaced != nil {
+		c.options.AcknowledgeReplaced(session.id, acknowledgement)
+	}
+}
+
+func (c *Cutter) repeatAcknowledgements(session *session, start publish.Start) {
+	for track, input := range session.inputs {
 		if input == nil {
 			continue
 		}
@@ -114,9 +122,8 @@ func (c *Cutter) repeatAcknowledgements(start publish.Start) {
 // discardFrame tells the host that discarded will never be saved. It stays held, so that a duplicate has the same outcome.
 func (c *Cutter) discardFrame(discarded *frame) {
 	discarded.releaseData()
-	if discarded.isDiscarded = true; !c.session.isReplaced && !discarded.input.session.isRestored {
-		c.options.Acknowledge(publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
-	}
+	discarded.isDiscarded = true
+	c.acknowledge(discarded.input.session, publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
 }
 
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.

@@ -54,6 +54,8 @@ type Options struct {
 	IsSlotLost func(track media.Track, index uint64) bool
 	// Acknowledge passes an outcome to the current session's host.
 	Acknowledge func(publish.Acknowledgement)
+	// AcknowledgeReplaced, if set, passes an outcome to the ReplacedHost with session, if that is connected.
+	AcknowledgeReplaced func(session uint64, acknowledgement publish.Acknowledgement)
 	// OnEntrySaved reports each entry that this Cutter wrote, in order.
 	OnEntrySaved func(*media.IndexEntry)
 }
@@ -92,7 +94,7 @@ type Cutter struct {
 	resumedAt  time.Time
 	backlog    backlog
 	derivation derivation
-	// restored has the frames of RestoreFrames, by session.
+	// restored has the frames of RestoreFrames and of each ReplacedHost, by session.
 	restored map[uint64]*session
 
 	// progressAt is when the host last sent a frame near the end of the
@@ -155,7 +157,7 @@ func (c *Cutter) Start(start publish.Start, now time.Time) {
 		c.resumedAt = now
 	}
 	c.session.audioBacklog.isAwaited = true
-	c.repeatAcknowledgements(start)
+	c.repeatAcknowledgements(c.session, start)
 }
 
 // Finish cuts every frame that the session has sent. If endShow is true, the last entry ends the show.

@@ -71,16 +71,11 @@ func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 	if c.observeTime(now); c.session == nil || c.IsBacklogFull() {
 		return nil
 	}
-	restored := c.restored[run.Session]
-	if restored == nil {
-		restored = newSession(run.Session, now)
-		restored.isRestored, c.restored[run.Session] = true, restored
-	}
+	restored := c.requireRestored(run.Session, now)
 	input, err := restored.getInput(run.Config.Track), error(nil)
 	if input.backlogFormat, err = reuseFormat(run.Config, input.backlogFormat); err != nil {
 		return err
 	}
-	restored.startedAt = now
 	for _, source := range run.Frames {
 		if len(source.Data) == 0 || c.findFrameState(run.Session, input.track, source.Number) != FramesMissing {
 			continue
@@ -97,6 +92,17 @@ func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 		c.markLate(added)
 	}
 	return nil
+}
+
+// requireRestored returns the state for the frames of sessionID that do not come from the current host, and postpones its expiry.
+func (c *Cutter) requireRestored(sessionID uint64, now time.Time) *session {
+	restored := c.restored[sessionID]
+	if restored == nil {
+		restored = newSession(sessionID, now)
+		restored.isRestored, c.restored[sessionID] = true, restored
+	}
+	restored.startedAt = now
+	return restored
 }
 
 // expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer.

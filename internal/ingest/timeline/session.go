@@ -30,7 +30,7 @@ type session struct {
 	legacyHost *legacyHost
 	// isReplaced suppresses acknowledgements, which would reach the next session's host.
 	isReplaced bool
-	// isRestored marks the state of Cutter.RestoreFrames, which has no host.
+	// isRestored marks the state of Cutter.RestoreFrames and of a ReplacedHost, which is never live.
 	isRestored bool
 	// isAdopted marks the session of Cutter.AdoptEndedSession, until its host returns.
 	isAdopted bool

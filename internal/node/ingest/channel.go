@@ -59,7 +59,10 @@ func (c *channel) removeConnection(host *connection) {
 
 func (c *channel) detachConnection(host *connection) {
 	delete(c.connections, host)
-	if c.show != nil && c.show.host == host {
+	if c.show == nil {
+		return
+	}
+	if delete(c.show.replacedLanes, host); c.show.host == host {
 		c.show.host = nil
 	}
 }
@@ -113,7 +116,9 @@ func (c *channel) replaceShow(replacement *show) {
 
 // handleMessage returns a publish.Refusal if the host must stop.
 func (c *channel) handleMessage(ctx context.Context, host *connection, message publish.Message) error {
-	if start, isStart := message.(publish.Start); isStart {
+	if start, isStart := message.(publish.Start); isStart && start.IsReplaced {
+		return c.startReplacedLane(ctx, host, start)
+	} else if isStart {
 		if err := c.authorizeSession(ctx, host, start); err != nil {
 			return err
 		}
@@ -152,7 +157,7 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 		host.start, host.credit, host.advisor = message, creditState{}, bitrate.NewAdvisor(time.Now())
 		return c.startSession(host)
 	}
-	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() {
+	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() && !host.start.IsReplaced {
 		return nil
 	}
 	if err := c.show.handleMessage(host, message); err != nil {
@@ -193,6 +198,7 @@ func (c *channel) startSession(host *connection) error {
 	if show == nil || host.start.Term != show.term {
 		return nil
 	}
+	delete(show.replacedLanes, host)
 	current := show.cutter.Session()
 	if host.start.Session == 0 || host.start.Session != current && host.start.Session > uint64(now.Add(maxClockError).UnixMicro()) {
 		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: "the session's start time is zero or in the future"}

@@ -39,8 +39,8 @@ type creditState struct {
 }
 
 // takeCredit returns how many of requestedBytes the node can save beside its live media.
-func (s *show) takeCredit(requestedBytes int) int {
-	if requestedBytes <= 0 || s.cutter.CountBacklogBytes() >= maxUnsavedBacklogBytes {
+func (s *show) takeCredit(receiver backlogReceiver, requestedBytes int) int {
+	if requestedBytes <= 0 || receiver.CountBacklogBytes() >= maxUnsavedBacklogBytes {
 		return 0
 	}
 	return s.origin.TakeBacklogCredit(requestedBytes)
@@ -52,17 +52,20 @@ func (c *creditState) addRequest(request publish.CreditRequest) {
 
 // grantCredit tells the host what has changed in the node's capacity for it.
 func (s *show) grantCredit() {
-	if s.host == nil || s.host.start.Version < publish.Version {
-		return
+	if s.host != nil && s.host.start.Version >= publish.Version {
+		s.grantHostCredit(s.host, s.cutter)
 	}
-	state := &s.host.credit
-	credit := publish.Credit{Bytes: s.takeCredit(state.requestedBytes), RenditionCount: s.origin.CountLiveRenditions()}
-	if credit.Bytes == 0 && state.requestedBytes > 0 && s.cutter.AwaitsAudioBacklog() {
+}
+
+func (s *show) grantHostCredit(host *connection, receiver backlogReceiver) {
+	state := &host.credit
+	credit := publish.Credit{Bytes: s.takeCredit(receiver, state.requestedBytes), RenditionCount: s.origin.CountLiveRenditions()}
+	if credit.Bytes == 0 && state.requestedBytes > 0 && receiver.AwaitsAudioBacklog() {
 		credit.Bytes = s.origin.TakeAudioBacklogCredit(min(state.requestedBytes, audioCreditBytes))
 	}
 	if credit.Bytes > 0 || state.lastCredit == nil || credit.RenditionCount != state.lastCredit.RenditionCount {
 		state.requestedBytes, state.lastCredit = state.requestedBytes-credit.Bytes, new(credit)
-		s.host.send(credit, 0)
+		host.send(credit, 0)
 	}
 }
 
@@ -90,7 +93,7 @@ func (c *channel) spendLegacyCredit(host *connection, frame publish.Fragment, is
 	isLive := frame.Number >= state.nextNumbers[frame.Track] && int(replication.RankTrack(frame.Track, state.renditions)) < c.show.origin.CountLiveRenditions()
 	if !isLive {
 		if state.creditBytes <= 0 {
-			state.creditBytes += c.show.takeCredit(legacyRequestBytes)
+			state.creditBytes += c.show.takeCredit(c.show.cutter, legacyRequestBytes)
 		}
 		if state.creditBytes <= 0 && isOverdue {
 			state.creditBytes = minLegacyCredit

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
+	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -109,16 +112,51 @@ func (g *testGateway) requireAllFramesSaved() {
 	}
 }
 
+// listSavedTracks returns the tracks of each session with frames in the log, in the order of the sessions.
+func (g *testGateway) listSavedTracks() (tracks []media.TrackSet) {
+	bySession := map[uint64]media.TrackSet{}
+	for record, err := range g.reader.ScanIndex(g.Context(), testChannel, time.Time{}, time.Time{}) {
+		require.NoError(g, err)
+		runs, err := recording.ListRuns(record)
+		require.NoError(g, err)
+		for _, run := range runs {
+			bySession[run.Session] = bySession[run.Session].With(run.Track)
+		}
+	}
+	for _, session := range slices.Sorted(maps.Keys(bySession)) {
+		tracks = append(tracks, bySession[session])
+	}
+	return tracks
+}
+
 func TestGatewayKeepsItsBacklogWhenTheEncoderRestarts(t *testing.T) {
 	g := newFixture(t).newGateway()
 	g.isOffline.Store(true)
-	g.publishClip(2)
-	g.publishClip(1)
+	// The gateway has four sessions at most, so the fifth encoder continues the fourth's.
+	for _, renditionCount := range []int{2, 1, 1, 2, 1} {
+		g.publishClip(renditionCount)
+	}
 	g.isOffline.Store(false)
 	g.requireAllFramesSaved()
+	one := media.TrackSet(0).With(media.TrackAudio).With(media.TrackVideo0)
+	two := one.With(media.VideoTrack(1))
+	assert.Equal(t, []media.TrackSet{two, one, one, two}, g.listSavedTracks())
 	entries := g.readEntries()
-	assert.Len(t, entries[0].Tracks, 3)
-	assert.Len(t, entries[len(entries)-1].Tracks, 2, "the second encoder has one rendition")
+	assert.Len(t, entries[len(entries)-1].Tracks, 2, "the last encoder has one rendition")
+}
+
+func TestEncoderThatRestartsInAnOutageReplacesTheHostThatTookOver(t *testing.T) {
+	g := newFixture(t).newGateway()
+	g.isOffline.Store(true)
+	g.publishClip(1)
+	// The clip is sent at once, so its last frames count as captured when it ends.
+	substitute := g.startHost(nil)
+	g.waitForParts(3)
+	g.publishClip(1)
+	g.isOffline.Store(false)
+	require.ErrorIs(t, g.waitForHost(substitute), client.ErrReplaced)
+	g.requireAllFramesSaved()
+	assert.Len(t, g.listSavedTracks(), 3)
 }
 
 func TestGatewayReachesTheReplicasAfterItsOnlyURLIsLost(t *testing.T) {

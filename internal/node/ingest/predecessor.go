@@ -8,8 +8,8 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 )
 
-// An outage can end for two sessions at once. The newer one's Start makes the
-// origin refuse the backlog of the older one, so it waits briefly for that backlog.
+// An outage can end for two sessions at once. A host that does not know publish.Start.IsReplaced
+// drops its backlog at the newer one's Start, which therefore waits briefly for that backlog.
 
 const (
 	// predecessorConnectTimeout exceeds the interval between a host's connection attempts.

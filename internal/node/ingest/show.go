@@ -21,6 +21,8 @@ type show struct {
 	// host is the control lane of the current session, or nil.
 	host        *connection
 	hostHeardAt time.Time
+	// replacedLanes has the connections of the replaced hosts that send their backlogs.
+	replacedLanes map[*connection]*replacedLane
 	// finish is the host's Finish until it is echoed.
 	finish *publish.Finish
 	// neededAt is when the origin last had a host or a live show.
@@ -58,7 +60,7 @@ func newShow(service *Service, log *inheritedLog, recordRefreshed <-chan struct{
 	now, origin, tail, nextIndex := service.env.Transport.Now(), log.Origin, log.tail, log.nextIndex
 	s := &show{
 		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
-		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}),
+		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}), replacedLanes: map[*connection]*replacedLane{},
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(),
 	}
 	hasEarlierGeneration := len(service.env.Directory.GetChannelRecord(origin.Channel()).EarlierSets) > 0
@@ -77,8 +79,8 @@ func newShow(service *Service, log *inheritedLog, recordRefreshed <-chan struct{
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: log, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
-		HasEarlierShowEnded: s.hasEarlierShowEnded,
-		GetAccessVersion:    s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
+		HasEarlierShowEnded: s.hasEarlierShowEnded, AcknowledgeReplaced: s.acknowledgeReplaced,
+		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
 		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)
@@ -122,10 +124,13 @@ func (s *show) close() {
 	s.service.metrics.shows.WithLabelValues(string(s.state)).Dec()
 }
 
-// handleMessage takes a message of the current session.
+// handleMessage takes a message of the current session, or of a replaced host.
 func (s *show) handleMessage(from *connection, message publish.Message) error {
+	if from.start.IsReplaced {
+		return s.handleReplacedMessage(from, message)
+	}
 	if s.observeUplink(message); from.hello.Lane == publish.LaneVideo {
-		return s.handleVideoLaneMessage(from, message)
+		return s.handleVideoLaneMessage(from, s.cutter, message)
 	} else if from != s.host {
 		return nil
 	}
@@ -150,16 +155,24 @@ func (s *show) handleMessage(from *connection, message publish.Message) error {
 	return nil
 }
 
-func (s *show) handleVideoLaneMessage(from *connection, message publish.Message) error {
+// backlogReceiver is a *timeline.Cutter for the current session, and otherwise a *timeline.ReplacedHost.
+type backlogReceiver interface {
+	AddVideoData(track media.Track, number uint64, data []byte) error
+	AddBacklogFrame(header publish.Frame, config media.TrackConfig, now time.Time) error
+	CountBacklogBytes() int
+	AwaitsAudioBacklog() bool
+}
+
+func (s *show) handleVideoLaneMessage(from *connection, receiver backlogReceiver, message publish.Message) error {
 	switch message := message.(type) {
 	case publish.Fragment:
 		s.service.metrics.videoBytes.Add(float64(len(message.Data)))
-		return s.cutter.AddVideoData(message.Track, message.Number, message.Data)
+		return receiver.AddVideoData(message.Track, message.Number, message.Data)
 	case publish.Config:
 		from.backlogConfigs[message.Track] = media.TrackConfig(message)
 	case publish.Frame:
 		s.service.metrics.audioBytes.Add(float64(len(message.Data)))
-		return s.cutter.AddBacklogFrame(message, from.backlogConfigs[message.Track], s.service.env.Transport.Now())
+		return receiver.AddBacklogFrame(message, from.backlogConfigs[message.Track], s.service.env.Transport.Now())
 	}
 	return nil
 }
@@ -210,6 +223,7 @@ func (s *show) tick() bool {
 	s.applyEnd(now)
 	s.cutter.Tick(now)
 	s.grantCredit()
+	s.serveReplacedHosts(now)
 	s.adviseBitrate()
 	s.adviseSendInterval()
 	if s.service.transcoders != nil {

@@ -130,9 +130,8 @@ func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFra
 		s.startOriginForFrames(ctx, request.Channel)
 	}
 	isOrigin := s.withShow(request.Channel, func(show *show) {
-		if request.StartsOrigin && len(frames.Runs) > 0 && show.cutter.Session() == 0 && s.hasReportedEnd(request.Channel, show.findState()) {
-			session := cmp.Or(s.env.Directory.GetChannelRecord(request.Channel).PreviousSession, frames.Runs[0].Session)
-			show.cutter.AdoptEndedSession(session, s.env.Transport.Now())
+		if request.StartsOrigin && len(frames.Runs) > 0 {
+			show.adoptEndedSession(frames.Runs[0].Session)
 		}
 		for index := 0; index < len(frames.Runs) && err == nil; index++ {
 			err = show.cutter.RestoreFrames(frames.Runs[index], s.env.Transport.Now())
@@ -150,6 +149,13 @@ func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFra
 		reply.State = s.findStateWithoutOrigin(request.Channel, s.replicas.GetLogStatus(request.Channel))
 	}
 	return reply, err
+}
+
+// adoptEndedSession lets a generation without a host save frames of session, once the show is over.
+func (s *show) adoptEndedSession(session uint64) {
+	if channel, env := s.origin.Channel(), s.service.env; s.cutter.Session() == 0 && s.service.hasReportedEnd(channel, s.findState()) {
+		s.cutter.AdoptEndedSession(cmp.Or(env.Directory.GetChannelRecord(channel).PreviousSession, session), env.Transport.Now())
+	}
 }
 
 // hasReportedEnd reports whether the show, which has state, is over and its notifications say so. Until

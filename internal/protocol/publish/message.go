@@ -149,11 +149,11 @@ func readURLs(reader *wire.Reader) (urls []string) {
 // RefusalCode is the reason for a Refusal.
 type RefusalCode uint8
 
-// A host must not retry after a Refusal, except as documented for CodeUnknownChannel.
+// A host must not retry after a Refusal, except as documented for CodeReplaced and CodeUnknownChannel.
 const (
 	// CodeUnauthorized: the stream key is wrong, rotated or revoked, or the channel has ended.
 	CodeUnauthorized RefusalCode = iota + 1
-	// CodeReplaced: a newer session publishes the channel.
+	// CodeReplaced: a newer session publishes the channel. The host may send its backlog after a Start with IsReplaced.
 	CodeReplaced
 	// CodeInvalidMedia: a configuration or a frame is unsupported or malformed.
 	CodeInvalidMedia
@@ -239,6 +239,8 @@ type Start struct {
 	Version int
 	// IsOnNode is true if the publisher runs on a regional node, so that its unsaved frames are lost with that node.
 	IsOnNode bool
+	// IsReplaced is true after a Refusal with CodeReplaced. The host then replaces no other, and sends only backlog frames.
+	IsReplaced bool
 }
 
 // IsResumed reports whether the session has sent frames to an earlier origin.
@@ -249,7 +251,10 @@ func (m Start) appendBody(buffer []byte) ([]byte, messageType) {
 	for _, number := range m.FirstUnacknowledged {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	if buffer = binary.AppendUvarint(buffer, uint64(m.Version)); m.IsOnNode {
+	if buffer = binary.AppendUvarint(buffer, uint64(m.Version)); m.IsOnNode || m.IsReplaced {
+		buffer = wire.AppendBool(buffer, m.IsOnNode)
+	}
+	if m.IsReplaced {
 		buffer = wire.AppendBool(buffer, true)
 	}
 	return buffer, typeStart

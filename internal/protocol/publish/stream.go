@@ -124,7 +124,7 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 		for track := range start.FirstUnacknowledged {
 			start.FirstUnacknowledged[track] = reader.ReadUvarint()
 		}
-		start.Version, start.IsOnNode = int(readOptional(reader, math.MaxInt32)), readOptional(reader, 1) == 1
+		start.Version, start.IsOnNode, start.IsReplaced = int(readOptional(reader, math.MaxInt32)), readOptional(reader, 1) == 1, readOptional(reader, 1) == 1
 		return start
 	case typeConfig:
 		return Config{

@@ -180,3 +180,35 @@ func TestBacklogOfANewSessionKeepsItsPositionsBeforeAnEventOfTheHold(t *testing.
 		require.InDelta(t, firstPosition+4*time.Second+decodeTime, timeline.Periods.GetPosition(1, decodeTime), float64(time.Millisecond))
 	}
 }
+
+func TestBacklogOfAReplacedHostWithoutAPeriodMovesNoOtherFrame(t *testing.T) {
+	// The sessions start at these times, and each has 4 s of frames. The last one is live and continues.
+	starts := []time.Duration{0, 5 * time.Second, 10 * time.Second, 15 * time.Second}
+	property.Check(t, func(r *rapid.T) {
+		wasLive := rapid.SliceOfN(rapid.Bool(), 3, 3).Draw(r, "wasLive")
+		var live, late []*recording.Run
+		for index, start := range starts {
+			if index == 3 || wasLive[index] {
+				live = append(live, newRun(start, 0, time.Second, false))
+			} else {
+				late = append(late, newRun(start, 0, time.Second, true))
+			}
+			rest := newRun(start, 2*time.Second, 4*time.Second, true)
+			if index < 3 && rapid.Bool().Draw(r, "hasDiscontinuity") {
+				rest.Discontinuity = 1
+			}
+			late = append(late, rest)
+		}
+		timeline := newTimeline(0, live[0].GetStartTime())
+		runs := append(live, rapid.Permutation(late).Draw(r, "late")...)
+		for _, run := range runs {
+			run.Record.OriginState = (&media.OriginState{Session: live[len(live)-1].Session}).Encode()
+			timeline.addRun(run, true)
+		}
+		for _, run := range runs {
+			expected := firstPosition + run.GetStartTime().Sub(live[0].GetStartTime())
+			require.InDelta(r, expected, timeline.Periods.GetPosition(timeline.Periods.Find(run), run.FirstDecodeTime), float64(time.Millisecond))
+			require.InDelta(r, expected+run.LastDecodeTime-run.FirstDecodeTime, timeline.Periods.GetPosition(timeline.Periods.Find(run), run.LastDecodeTime), float64(time.Millisecond))
+		}
+	})
+}

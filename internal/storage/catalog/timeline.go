@@ -257,11 +257,17 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 	if index := t.Periods.Find(run); index >= 0 {
 		return index
 	}
+	for last >= 0 && t.Periods[last].Session > run.Session && run.Session < run.Record.FindSession() {
+		last-- // The run is the backlog of a replaced host.
+	}
 	hasSession := last >= 0 && t.Periods[last].Session == run.Session
 	// The publisher's clock continues across a discontinuity, but the clock of a host of an earlier release jumps.
 	if hasSession && (run.CaptureOffset-t.Periods[last].CaptureOffset).Abs() <= publish.MaxContinuousStep {
 		t.Periods[last].LastDiscontinuity = run.Discontinuity
 		return last
+	} else if last+1 < len(t.Periods) {
+		t.insertPeriod(last+1, run)
+		return last + 1
 	}
 	// Events of a hold can have moved t.End beyond the frames, and the run can be from that time.
 	framesEnd, earliest := t.End, t.End
@@ -283,6 +289,26 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 	}
 	t.Periods = append(t.Periods, period)
 	return last + 1
+}
+
+// insertPeriod adds the period of run before the one at index, whose capture times it follows. No frame changes its position.
+func (t *Timeline) insertPeriod(index int, run *recording.Run) {
+	next := &t.Periods[index]
+	nextSessionStart := next.Shift - next.CaptureOffset
+	position := nextSessionStart + run.GetStartTime().Sub(media.GetSessionStart(next.Session))
+	period := Period{Session: run.Session, LastDiscontinuity: run.Discontinuity, Shift: position - run.FirstDecodeTime, CaptureOffset: run.CaptureOffset, EndDecodeTime: run.FirstDecodeTime}
+	if index == 0 {
+		next.MaxStart = min(max(nextSessionStart, position), t.Segments[0].Start)
+		next.Start = next.MaxStart - settleDuration
+	} else {
+		previous := &t.Periods[index-1]
+		framesEnd := t.Periods.GetPosition(index-1, previous.EndDecodeTime) + time.Microsecond
+		if period.MaxStart = min(position, next.Start); previous.Session != run.Session {
+			period.MaxStart = min(position-max(run.FirstDecodeTime+run.CaptureOffset, 0), next.Start)
+		}
+		period.Start = min(max(framesEnd, period.MaxStart-settleDuration), next.Start)
+	}
+	t.Periods = slices.Insert(t.Periods, index, period)
 }
 
 // addRun adds frames. isLatest is true if the show is that of their entry.
