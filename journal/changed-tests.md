@@ -105,7 +105,7 @@ Four testers, models, read the changes to existing tests. They wrote none of the
 |---|---|---|
 | `checkSiteLoss` in `test/frames` | No skip, and shows that end or have no next host. It settles for 75 s, not 45, and imitates the election | Stricter overall |
 | The viewer of `test/frames` | It releases chunks by the product's `AllowsChunk`, as an edge does | **Looser:** `checkViewers` no longer sees the chunks that this rejects |
-| `TestAudioThatResumesFromItsOldTimestampStaysAligned` | A pause of 140 ms is corrected after two sender reports, not one | **Looser:** 16.5 s, not 11 s. One report cannot be told from a bad one |
+| `TestAudioThatResumesFromItsOldTimestampStaysAligned` | A pause of 140 ms was corrected after two sender reports, not one | Was looser. [The system is fixed](bugs/loss-44-source-protocols.md), and the original assertions are back |
 | Two vectors of `ladder.json` | A second collapse ends the delegation, and a proxy's lag is 1,100 ms, not 700 | **Looser** |
 | `TestViewerStepsDownByItselfBehindAProxy` | The proxy is visible, with the same 1.5 s. A new case with a hidden proxy allows 2 s | **Looser** for a hidden proxy |
 | `restore/plan_test.go`, `restore_test.go` | Expected versions come from `raiseVersion`, and an equality is a lower bound | **Slightly looser.** `sequence_test.go` checks their order |

@@ -22,4 +22,4 @@ None of these alternatives was built, so they have no numbers:
 - The resampler starts at the first decoded packet, so an invalid first one moved the sound by 20 ms. The input now starts with silence.
 - The seeded test showed that a packet of 40 ms in a slot of 20 ms is valid for ffmpeg, and moved the sound by up to 120 ms for good.
 
-**Limits.** An audio pause under 200 ms, or stopped video timestamps under 3 s, stay wrong until two reports have arrived, which takes up to 10 s with Chromium. So does a sudden lasting delay of the path, if no picture arrives within 0.5 s: it is taken for a pause. Without reports they stay wrong. One wrong video timestamp within 250 ms is kept, which the estimator used to repair.
+**Limits.** [One report now suffices](bugs/loss-44-source-protocols.md) if the arrivals confirm it. Otherwise an audio pause under 200 ms, or stopped video timestamps under 3 s, stay wrong until two reports have arrived, which takes up to 10 s with Chromium. So does a sudden lasting delay of the path, if no picture arrives within 0.5 s: it is taken for a pause. Without reports they stay wrong. One wrong video timestamp within 250 ms is kept, which the estimator used to repair.

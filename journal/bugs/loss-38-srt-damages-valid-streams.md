@@ -20,6 +20,6 @@ The seeded test also found two mistakes in the first version. `bytes.TrimLeft` w
 
 **Cost.** A stream that splits pictures has one frame more delay. A picture that exactly fills its last packet, 1 in 184, is dropped before a loss or a change of PIDs. A successor on the same node waits for the replaced host's latency.
 
-**Left.** A multiplexer with random PES boundaries whose first PES happens to end with a picture can have one picture cut: seed 1104 of the test, the only one of 2,000. The test runs the first 300. Untimed B-frames get no composition offsets of their own. An ignored stream is in the log, and not in the show's status.
+**Left.** A multiplexer with random PES boundaries whose first PES happens to end with a picture can have one picture cut: seed 1104 of the test, the only one of 2,000. The test runs the first 300. That is [since fixed](loss-44-source-protocols.md). Untimed B-frames get no composition offsets of their own. An ignored stream is in the log, and not in the show's status.
 
 **Tests.** `TestFramesDoNotDependOnPESBoundariesAndNoLossDamagesOne`, `TestLossOfWholePicturesIsReportedAndKeepsThePreviousOne`, `TestPictureWithALengthDoesNotWaitForTheNextOne`, `TestProgramMapWithUnsupportedTracksIsRefused`, `TestTableThatNeverEndsDoesNotReachTheLibrary`, `TestLatencyThatWouldLoseTheLastFramesIsRefused`, `TestInterruptedConnectionDeliversWhatWaitsForItsLatency`, `TestBothFieldsOfAFrameAreOnePicture`. The earlier tests of the demultiplexer now send valid H.264 and ADTS in place of arbitrary bytes, with the same assertions.

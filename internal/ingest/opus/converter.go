@@ -39,7 +39,7 @@ const (
 	maxOverlapCount = 8
 	// flushSamples of silence make ffmpeg output the frames of all earlier input.
 	flushSamples = SampleRate * 160 / 1000
-	// The decoder predicts each packet's level from the previous one, so after silence it would mute about 50 ms.
+	// The decoder predicts each packet's level from the previous one, so after a Flush it would mute about 50 ms.
 	// It first gets the latest preRollCount packets again, whose output is discarded.
 	preRollCount = 8
 	// ffmpeg has stalled if it accepts no input for stallTimeout, or outputs nothing for that long while it has over maxPendingSamples.
@@ -58,10 +58,14 @@ var errStalled = fmt.Errorf("the process has converted nothing for %s", stallTim
 var limits = childlimit.Limits{Cores: 0.25, Burst: 3 * time.Second, ResidentBytes: 256 << 20}
 
 // The filter replaces each packet that the decoder rejects by silence. Its threshold exceeds the decoder's delay at a change of mode.
-var arguments = strings.Fields("-max_alloc 16777216 -f ogg -i pipe:0 -af aresample=async=1:min_hard_comp=0.009 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts " + ffmpeg.FormatOutput(0))
+var arguments = strings.Fields("-max_alloc 16777216 -max_error_rate 1 -f ogg -i pipe:0 -af aresample=async=1:min_hard_comp=0.009 -c:a aac -aac_coder fast -b:a 64k -flush_packets 1 -f adts " + ffmpeg.FormatOutput(0))
 
 // silences are CELT frames of 20, 10, 5 and 2.5 ms with the silence flag (RFC 6716, 3.1 and 4.3).
 var silences = [][]byte{{31 << 3, 0xff, 0xfe}, {30 << 3, 0xff, 0xfe}, {29 << 3, 0xff, 0xfe}, {28 << 3, 0xff, 0xfe}}
+
+// rejectedPackets have the same durations, and more padding than bytes (RFC 6716, 3.4). They leave
+// the decoder's state unchanged, and the filter outputs their silence before the next valid packet.
+var rejectedPackets = [][]byte{{31<<3 | 3, 0x41, 255}, {30<<3 | 3, 0x41, 255}, {29<<3 | 3, 0x41, 255}, {28<<3 | 3, 0x41, 255}}
 
 // Converter is one running conversion. One goroutine calls its methods.
 //
@@ -112,7 +116,7 @@ func Start(queue *source.Queue) (*Converter, error) {
 	})
 	if c.ogg, err = oggwriter.NewWith(process.Input, SampleRate, 2); err == nil {
 		// The filter starts at the first output, which must not be that of a rejected packet.
-		err = c.writeSilence(oggPreSkip + media.AudioFrameSamples)
+		err = c.writeFiller(silences, oggPreSkip+media.AudioFrameSamples)
 	}
 	if err != nil {
 		c.Close()
@@ -141,7 +145,7 @@ func (c *Converter) WritePacket(ticks int64, packet []byte) error {
 	} else if c.overlapCount > maxOverlapCount {
 		return nil
 	}
-	if err := c.writeSilence(gap); err != nil {
+	if err := c.writeFiller(rejectedPackets, gap); err != nil {
 		return err
 	}
 	c.preRoll = append(c.preRoll[max(len(c.preRoll)+1-preRollCount, 0):], slices.Clone(packet))
@@ -183,14 +187,14 @@ func (c *Converter) Flush() error {
 	c.mutex.Lock()
 	c.segments[len(c.segments)-1].endSample = c.writtenSamples
 	c.mutex.Unlock()
-	return c.writeSilence(flushSamples)
+	return c.writeFiller(silences, flushSamples)
 }
 
-// writeSilence writes sampleCount samples, rounded down to a multiple of 2.5 ms.
-func (c *Converter) writeSilence(sampleCount int64) error {
-	for _, silence := range silences {
-		for duration := opus.PacketDuration2(silence); sampleCount >= duration; sampleCount -= duration {
-			if err := c.writePage(silence); err != nil {
+// writeFiller writes sampleCount samples of packets, rounded down to a multiple of 2.5 ms.
+func (c *Converter) writeFiller(packets [][]byte, sampleCount int64) error {
+	for _, packet := range packets {
+		for duration := opus.PacketDuration2(packet); sampleCount >= duration; sampleCount -= duration {
+			if err := c.writePage(packet); err != nil {
 				return err
 			}
 		}

@@ -211,3 +211,32 @@ func TestAudioAfterAPauseStartsAtItsFullLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioAfterALossStartsAtItsFullLevel(t *testing.T) {
+	packets := encodeOpus(t, `0.5*sin(6283*t):s=48000:d=3`)
+	for _, lostCount := range []int{1, 3, 20, 49} {
+		queue := source.NewQueue()
+		converter, err := Start(queue)
+		require.NoError(t, err)
+		for index, packet := range packets {
+			if index < 50 || index >= 50+lostCount {
+				require.NoError(t, converter.WritePacket(int64(firstTicks+index*packetSamples), packet))
+			}
+		}
+		converter.Close()
+		queue.Finish(io.EOF)
+		pcm, frameTimes := decodeFrames(t, queue)
+		const periodSize = 2 * SampleRate / 1000
+		var silentCount int
+		for period := range slices.Chunk(pcm[int((500*time.Millisecond-frameTimes[0]).Milliseconds())*periodSize:][:2000*periodSize], periodSize) {
+			var peak int16
+			for sample := range slices.Chunk(period, 2) {
+				peak = max(peak, int16(binary.LittleEndian.Uint16(sample)))
+			}
+			if peak < 6000 {
+				silentCount++
+			}
+		}
+		require.InDelta(t, 20*lostCount, silentCount, 5, "silent milliseconds after the loss of %d packets", lostCount)
+	}
+}

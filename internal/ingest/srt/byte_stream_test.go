@@ -156,7 +156,12 @@ func checkSubset(t *testing.T, frames []testFrame, packets []source.Packet) {
 }
 
 func TestFramesDoNotDependOnPESBoundariesAndNoLossDamagesOne(t *testing.T) {
+	// In these, the first PES of a program ends inside a picture, and over maxInterleavedAudio follows it.
+	seeds := []uint64{1104, 2521, 3328, 3949}
 	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -85,8 +85,11 @@ func (s *transportStream) Read(buffer []byte) (int, error) {
 		header, payload := parsePacket(packet)
 		if stream := s.streams[header.pid]; stream != nil {
 			s.mediaAt, s.packets.skippedBytes = time.Now(), 0
+			if header.isStart && stream.audioTime != 0 {
+				s.flushPassedPictures(stream.audioTime, true)
+			}
 			if stream.addPacket(header, payload, s.mediaAt.Add(-s.latency)); stream.audioTime != 0 {
-				s.flushPassedPictures(stream.audioTime)
+				s.flushPassedPictures(stream.audioTime, false)
 			}
 		} else if s.packets.skippedBytes += packetSize; s.isTablePacket(header) {
 			return copy(buffer, packet), nil
@@ -138,11 +141,13 @@ func (s *transportStream) countLoss(packetCount int) {
 }
 
 // flushPassedPictures flushes each picture that maxInterleavedAudio has followed, up to audioTime.
-func (s *transportStream) flushPassedPictures(audioTime time.Duration) {
+// Until a PES has ended with a picture, the rest of one may follow the audio's PES, or the audio of the earlier pictures in its own.
+func (s *transportStream) flushPassedPictures(audioTime time.Duration, startsPES bool) {
 	for _, stream := range s.streams {
+		mayContinue := stream.pictures.maxWholeSize == 0 && (!startsPES || stream.pictures.unit.timestamp.decodeTime+maxInterleavedAudio > audioTime || len(stream.data) < stream.pesSize)
 		if stream.followingAudioTime == 0 {
 			stream.followingAudioTime = audioTime
-		} else if audioTime-stream.followingAudioTime >= maxInterleavedAudio && stream.maxLostPackets == 0 {
+		} else if audioTime-stream.followingAudioTime >= maxInterleavedAudio && stream.maxLostPackets == 0 && !mayContinue {
 			stream.flushEndedPES()
 		}
 	}

@@ -26,7 +26,7 @@ const (
 // sessionClock puts the tracks of one session on one clock. It does no I/O, and no later stage corrects its times.
 //
 // Arrival times decide where a track starts, and where it continues after its timestamps have stepped or paused.
-// Sender reports decide only the offset of the other tracks from the reference track.
+// Sender reports decide the offset of the other tracks from the reference track, and the length of a short pause that the arrivals confirm.
 type sessionClock struct {
 	mutex     sync.Mutex // guards all fields, and those of every trackClock
 	startedAt time.Time

@@ -24,6 +24,9 @@ const (
 type senderReport struct {
 	timestamp           uint32
 	wallTime, arrivedAt time.Duration
+	// lag is the result of measureLag at arrivedAt, if hasLag is true.
+	lag    time.Duration
+	hasLag bool
 }
 
 func (r senderReport) findWallTime(timestamp, rate uint32) time.Duration {
@@ -31,7 +34,7 @@ func (r senderReport) findWallTime(timestamp, rate uint32) time.Duration {
 }
 
 // reportFilter keeps a track's latest report. One that contradicts its predecessor is wrong, or follows
-// a step of the wall clock or a short pause. It counts only once the next agrees.
+// a step of the wall clock or a short pause. It counts only once the next agrees, or if the arrivals show that pause.
 type reportFilter struct {
 	latest              senderReport
 	hasReport, isUsable bool
@@ -51,12 +54,38 @@ func (c *trackClock) addSenderReport(ntpTime uint64, timestamp uint32, arrivedAt
 	c.session.mutex.Lock()
 	defer c.session.mutex.Unlock()
 	wallTime := time.Duration(ntpTime>>32)*time.Second + time.Duration(ntpTime&(1<<32-1)*uint64(time.Second)>>32)
-	filter, report := &c.reports, senderReport{timestamp, wallTime, c.session.convertArrival(arrivedAt)}
+	filter, report := &c.reports, senderReport{timestamp: timestamp, wallTime: wallTime, arrivedAt: c.session.convertArrival(arrivedAt)}
+	report.lag, report.hasLag = c.measureLag()
 	tolerance := maxReportJitter + (report.arrivedAt-filter.latest.arrivedAt)/reportDriftDivisor
-	if filter.isUsable = !filter.hasReport || (filter.latest.findWallTime(timestamp, c.rate)-wallTime).Abs() <= tolerance; !filter.isUsable {
-		filter.changedAt = report.arrivedAt
+	pause := wallTime - filter.latest.findWallTime(timestamp, c.rate)
+	switch {
+	case !filter.hasReport || pause.Abs() <= tolerance:
+		filter.isUsable = true
+	case pause > 0 && filter.isUsable && filter.latest.hasLag && report.hasLag && (report.lag-filter.latest.lag-pause).Abs() <= maxReportJitter:
+		c.moveAllFrames(pause)
+		report.lag -= pause
+	default:
+		filter.isUsable, filter.changedAt = false, report.arrivedAt
 	}
 	filter.latest, filter.hasReport = report, true
+}
+
+// measureLag returns how much more delay the track has than the first other one, unless either has no frame or holds any.
+func (c *trackClock) measureLag() (lag time.Duration, isMeasured bool) {
+	for _, peer := range c.session.tracks {
+		if peer != c {
+			return c.usualDelay - peer.usualDelay, len(c.frames) > 0 && len(peer.frames) > 0 && c.heldCount+peer.heldCount == 0
+		}
+	}
+	return 0, false
+}
+
+// moveAllFrames makes the further frames later by distance, and the remembered ones too, with which they are compared.
+func (c *trackClock) moveAllFrames(distance time.Duration) {
+	c.offset, c.usualDelay = c.offset+distance, c.usualDelay-distance
+	for index := range c.frames {
+		c.frames[index].mediaTime += distance
+	}
 }
 
 // findTarget returns the alignment that the reports give frame, if they agree with each other and with the arrivals.

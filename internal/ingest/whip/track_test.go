@@ -144,11 +144,10 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 		var clock sessionClock
 		video, audio := clock.addTrack(90000, false), clock.addTrack(48000, true)
 		var captureTimes []time.Duration
-		videoTimes := map[time.Duration]time.Duration{}
 		detector := timedWriter[struct{}]{clock: audio, write: func(audioTime time.Duration, _ struct{}) {
-			// Only sender reports show a pause that is shorter than minAudioPause. The second after it comes at 16 s.
-			if elapsed := captureTimes[0]; pause > minAudioPause || elapsed < pauseStart || elapsed >= 16500*time.Millisecond {
-				require.InDelta(t, videoTimes[elapsed], audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
+			// Only a sender report shows a pause that is shorter than minAudioPause.
+			if elapsed := captureTimes[0]; pause > minAudioPause || elapsed < pauseStart || elapsed >= 11*time.Second {
+				require.InDelta(t, initialTime+elapsed, audioTime, float64(time.Millisecond), "audio after %s, with a pause of %s", elapsed, pause)
 			}
 			captureTimes = captureTimes[1:]
 		}}
@@ -164,9 +163,7 @@ func TestAudioThatResumesFromItsOldTimestampStaysAligned(t *testing.T) {
 				audio.addSenderReport(ntpTime, audioTimestamp, testStart.Add(elapsed))
 			}
 			videoTime := video.convert(videoTimestamp, testStart.Add(elapsed))
-			if videoTimes[elapsed] = videoTime; pause > minAudioPause || elapsed < 16*time.Second {
-				require.InDelta(t, initialTime+elapsed, videoTime, float64(time.Millisecond), "video after %s, with a pause of %s", elapsed, pause)
-			}
+			require.InDelta(t, initialTime+elapsed, videoTime, float64(time.Millisecond), "video after %s, with a pause of %s", elapsed, pause)
 			if elapsed >= pauseStart && elapsed < pauseStart+pause {
 				continue
 			}

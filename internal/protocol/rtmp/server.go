@@ -17,8 +17,10 @@ const (
 	protocolVersion = 3
 	handshakeSize   = 1536
 	// maxSetupBytes limits what a client sends before it is authenticated.
-	maxSetupBytes         = 64 << 10
-	acknowledgementWindow = 2_500_000
+	maxSetupBytes = 64 << 10
+	// acknowledgementWindow makes acknowledgements rare. One that reaches an encoder
+	// after it has closed its socket resets the connection, and loses what it has not sent.
+	acknowledgementWindow = 1 << 30
 	mediaBufferSize       = 32 << 10
 	// application is the first element of every publish URL's path.
 	application = "live"

@@ -1,0 +1,47 @@
+# LOSS-44: small losses of WHIP, RTMP and SRT
+
+**Found by** the fixers of these protocols, all models, as the limits of their fixes.
+
+## WHIP muted the audio after a lost packet
+
+**Cause.** A gap was filled with silent Opus frames. The decoder predicts each frame's energy from the previous one, so the next 48 ms of received audio came out nearly silent.
+
+**Fix.** The gap is filled with packets that the decoder rejects. Its state stays that of the last received packet, and the resampler inserts the silence.
+
+**Wrong guess.** One rejected packet on an Ogg page whose granule position jumps gave no silence, because the Ogg writer computes positions from the packets' durations.
+
+**Cost.** ffmpeg logs an error for each 20 ms of a gap, which the node discards. A gap under 9 ms is filled only once such gaps add up to that.
+
+**Test.** `TestAudioAfterALossStartsAtItsFullLevel`.
+
+## A short pause of WHIP's audio needed two sender reports
+
+**Cause.** One report that contradicts its predecessor cannot be told from a bad one, so the fix of WRONG-29 waited for the next, and loosened a test from 11 s to 16.5 s.
+
+**Fix.** The arrivals are a second witness. If the track's delay has grown by the report's discrepancy, within 25 ms, and the other track's has not, the track's timestamps have paused, and it moves at once.
+
+**Test.** `TestAudioThatResumesFromItsOldTimestampStaysAligned` has its original assertions. `TestTracksAlignAfterTwoValidReports` is unchanged.
+
+## RTMP's acknowledgements reset an encoder that had closed
+
+**Cause.** A socket that is closed with unread input, or gets any afterwards, resets its connection and discards what it has not sent. The node acknowledged each 2.5 MB, which is every 8 s at 2.5 Mbit/s, so an encoder that ended behind a backlog often lost the rest of it.
+
+**Fix.** The window is 1 GiB. An encoder that asks for a smaller one still gets it.
+
+**Test.** `TestEncoderThatClosesBehindABacklogLosesNoPacket` lost 6 of 300 packets with the old window.
+
+**Open.** A ping has the same effect, and TCP has no way to send data that a closed peer ignores. Without pings, a pause and a backlog cannot be told apart ([WRONG-7](../rtmp-pings.md)). Sending none while the uplink is saturated was rejected, because that is the case that only pings decide. `TestEncoderThatIsPingedAfterItsCloseLosesNoPacket` is an expected failure.
+
+## SRT cut the first picture of a program
+
+**Wrong guess.** The earlier entry blamed a first PES that happens to end with a picture. Requiring two such PES changed nothing.
+
+**Cause.** A picture counted as complete once 100 ms of audio had followed it, also if that was a single audio PES between two PES of the picture.
+
+**Fix.** Until a PES has ended with a picture, only the start of a further audio PES completes one, and only a picture that starts its PES and is 100 ms older.
+
+**Measured.** 4 of 6,000 seeds cut a picture before, and none of 9,000 after. In 3 of those 9,000, one picture is whole but has a wrong time, by one frame in the seed that was read. That cause was not looked for.
+
+**Cost.** At a low frame rate, a stream's first picture can wait for one more audio PES.
+
+**Test.** `TestFramesDoNotDependOnPESBoundariesAndNoLossDamagesOne` also runs those four seeds.
