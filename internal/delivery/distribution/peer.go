@@ -197,6 +197,9 @@ func (p *peer) evaluateHealth(now time.Time) {
 	if next.PeerLag > busyLag {
 		next.busyAt = now
 	}
+	if previous.PeerStarvation.IsAvoided() && !next.PeerStarvation.IsAvoided() {
+		next.busyAt, next.overloadedAt = time.Time{}, time.Time{} // Its own probe has shown that it has the CPU time again.
+	}
 	next.isBusy = now.Sub(next.busyAt) < returnDelay
 	next.isOverloadedAgain = next.isBusy && (next.isOverloadedAgain || !previous.isBusy && now.Sub(next.overloadedAt) < recurrenceWindow)
 	if next.isOverloaded = next.isBusy && (next.isOverloaded || next.isLate || next.isOverloadedAgain); next.isOverloaded {

@@ -46,7 +46,7 @@ func newMetrics(t *Transport, registerer prometheus.Registerer) *metrics {
 		func() float64 { return t.GetLag().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_starvation_level", Help: "Whether the machine withholds CPU time: 0 no, 1 suspected, 2 recovering, 3 starved."},
 		func() float64 { return float64(t.GetStarvation()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_late_timer_ratio", Help: "Share of the timers of about 10 s that ran 40 ms late although the node had CPU time to spare."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_late_timer_ratio", Help: "Share of the timers of about 10 s that ran 20 ms late although the node had CPU time to spare."},
 		t.load.starvation.GetLateShare)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "livedge_clock_offset_seconds", Help: "Cluster time minus this node's wall clock."},
 		func() float64 { return t.Now().Sub(t.clock.Wall()).Seconds() })

@@ -89,7 +89,13 @@ func newLoadState() loadState {
 }
 
 // SetNode updates the state of this node. It takes effect at the next Tick.
-func (m *Machine) SetNode(state NodeState) { m.node = state }
+func (m *Machine) SetNode(state NodeState) {
+	if m.node.Starvation.IsAvoided() && !state.Starvation.IsAvoided() {
+		// A probe has shown that the CPU time is back. Returning streams would stall if they found no chunks here.
+		m.cpu.capacity, m.unstreamedShare, m.batchedShare = 1, 0, 0
+	}
+	m.node = state
+}
 
 // GetTransferShare returns the part of its largest rate, above 0 and at most 1, at which background work may run.
 func (m *Machine) GetTransferShare() float64 { return m.GetTransferRate() / m.getMaxTransferRate() }

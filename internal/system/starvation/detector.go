@@ -35,17 +35,13 @@ const (
 	probeInterval = time.Second
 
 	// A timer is late from minLateness. A pause counts as maxPause, so that one alone starves no node.
-	minLateness, maxPause = 40 * time.Millisecond, 400 * time.Millisecond
-	// A score is the sum of the seconds by which a share has exceeded its allowance, from 0 to maxScore.
-	// It makes a node Starved at starvedScore, and Suspected or Recovering from half of that.
-	starvedScore, maxScore = 0.4, 0.7
-	// lateAllowance is a share of the timers, and stealAllowance one of the machine's time.
-	lateAllowance, stealAllowance = 0.2, 0.42
-	// Steal time is a mean over all processors and varies little, so it has stealWeight.
-	// Its score grows by at most maxStealRate a second, which outlasts a short peak.
-	stealWeight, maxStealRate = 2, 0.25
+	minLateness, maxPause = 20 * time.Millisecond, 800 * time.Millisecond
+	// lateAllowance is a share of the timers. It grows by usualWeight of the share that was late at least usualDelay ago, up to maxLateAllowance.
+	lateAllowance, usualWeight, maxLateAllowance, usualDelay = 0.25, 0.6, 0.4, 3 * time.Second
+	// stealAllowance is a share of the machine's time. That is a mean over all processors and varies little, so it has stealWeight.
+	stealAllowance, stealWeight = 0.42, 2
 	// A node is Suspected while suspectedShare of its timers have been late over about lateShareTime.
-	suspectedShare, lateShareTime = 0.15, 10 * time.Second
+	suspectedShare, lateShareTime = 0.22, 10 * time.Second
 	// A process that uses maxUtilization of its cores delays its timers itself.
 	maxUtilization, utilizationTime = 0.7, 500 * time.Millisecond
 	// A probe asks for probeShare of the cores that the node used over about usageTime before it was starved.
@@ -69,8 +65,11 @@ type Sample struct {
 // Detector derives a Level from samples. It does no I/O. The zero value is ready to use.
 type Detector struct {
 	level                 Level
-	lateScore, stealScore float64
+	lateScore, stealScore score
 	lateShare             float64
+	// nextUsualShare is lateShare as of usualAt, and usualShare its previous value.
+	usualShare, nextUsualShare float64
+	usualAt                    time.Duration
 	// usedCores is averaged over utilizationTime. usualCores is averaged over usageTime, while nothing is wrong.
 	usedCores, usualCores float64
 	// demandedCores is usualCores as of starvedAt.
@@ -98,11 +97,14 @@ func (d *Detector) Update(now time.Duration, sample Sample) {
 	if sample.Lateness >= minLateness && max(cores, d.usedCores) < maxUtilization*sample.Cores {
 		lateTime = min((sample.Lateness-minLateness).Truncate(SampleInterval)+SampleInterval, maxPause)
 	}
-	addSample(&d.lateShare, lateTime.Seconds()/countedTime.Seconds(), countedTime, lateShareTime)
-	d.lateScore = min(max(d.lateScore+lateTime.Seconds()-lateAllowance*countedTime.Seconds(), 0), maxScore)
-	d.stealScore = min(max(d.stealScore+min(stealWeight*(sample.StealShare-stealAllowance), maxStealRate)*countedTime.Seconds(), 0), maxScore)
-	if !d.level.IsAvoided() && d.getScore() < starvedScore/4 {
-		addSample(&d.usualCores, cores, countedTime, usageTime)
+	lateShare := lateTime.Seconds() / countedTime.Seconds()
+	addSample(&d.lateShare, lateShare, countedTime, lateShareTime)
+	d.lateScore.add(lateShare-min(lateAllowance+usualWeight*d.usualShare, maxLateAllowance), countedTime, d.level.IsAvoided())
+	d.stealScore.add(stealWeight*(sample.StealShare-stealAllowance), countedTime, d.level.IsAvoided())
+	if !d.level.IsAvoided() && d.getScore() < starvedScore/2 {
+		if addSample(&d.usualCores, cores, countedTime, usageTime); now >= d.usualAt+usualDelay {
+			d.usualShare, d.nextUsualShare, d.usualAt = d.nextUsualShare, d.lateShare, now
+		}
 	}
 	d.updateLevel(now)
 }
@@ -111,20 +113,20 @@ func addSample(average *float64, sample float64, elapsed, timeConstant time.Dura
 	*average += (sample - *average) * -math.Expm1(-elapsed.Seconds()/timeConstant.Seconds())
 }
 
-func (d *Detector) getScore() float64 { return max(d.lateScore, d.stealScore) }
+func (d *Detector) getScore() float64 { return max(d.lateScore.value, d.stealScore.value) }
 
 func (d *Detector) updateLevel(now time.Duration) {
-	switch score := d.getScore(); {
-	case score >= starvedScore && !d.level.IsAvoided():
+	switch value := d.getScore(); {
+	case value >= starvedScore && !d.level.IsAvoided():
 		if now > d.recoveredAt+relapseTime {
 			d.demandedCores = 0
 		}
 		d.level, d.starvedAt, d.demandedCores = Starved, now, max(d.demandedCores, d.usualCores)
-	case score >= starvedScore, score >= starvedScore/2 && d.level == Starved:
+	case value >= starvedScore, value >= starvedScore/2 && d.level == Starved:
 		d.level = Starved
 	case d.level.IsAvoided():
 		d.level = Recovering
-	case score >= starvedScore/2 || d.lateShare >= suspectedShare:
+	case value >= starvedScore/2 || d.lateShare >= suspectedShare:
 		d.level = Suspected
 	default:
 		d.level = None
@@ -144,7 +146,7 @@ func (d *Detector) StartProbe(now time.Duration) (cores float64, isDue bool) {
 // Recover takes the success of a probe.
 func (d *Detector) Recover(now time.Duration) {
 	if d.level == Recovering {
-		d.level, d.recoveredAt = None, now
+		d.level, d.recoveredAt, d.lateShare, d.nextUsualShare = None, now, d.usualShare, d.usualShare
 		d.updateLevel(now)
 	}
 }

@@ -85,7 +85,7 @@ func (r *replica) tick() {
 		state.NominalRoundTrip = r.node.world.directory.Members().RoundTrip(r.node.Region, r.node.world.nodeByName[name].Region)
 		r.machine.SetPeer(name, state)
 	}
-	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag(), CPUTime: r.node.used, Cores: getNominalCores(r.node.Node)})
+	r.machine.SetNode(replication.NodeState{Lag: r.node.GetLag(), Starvation: r.node.starvation.GetLevel(), CPUTime: r.node.used, Cores: getNominalCores(r.node.Node)})
 	r.machine.Tick(r.node.scheduler.now)
 	r.streaming.Tick(r.node.scheduler.now)
 	r.readPayloads()
