@@ -311,14 +311,6 @@ func (p *Publisher) reportDiscards() {
 	}
 }
 
-func (p *Publisher) flushFrames() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.batcher.isScheduled = false; p.active != nil {
-		p.active.wake(publish.LaneControl)
-	}
-}
-
 func validateConfig(config TrackConfig) error {
 	if config.Track != media.TrackAudio && (!config.Track.IsVideo() || int(config.Track) >= media.TrackCount) {
 		return fmt.Errorf("track %s must be audio or v0 to v%d", config.Track, media.MaxRenditions-1)

@@ -2,10 +2,12 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -22,4 +24,41 @@ func TestFramesGatherForTheSendIntervalOfTheOriginAlone(t *testing.T) {
 	require.Equal(t, 150*time.Millisecond, publisher.getFlushDelay())
 	receiveInterval(origin, 0)
 	require.Equal(t, flushDelay, publisher.getFlushDelay())
+}
+
+func TestTheLastAudioFrameOfEachPartIsUrgent(t *testing.T) {
+	for _, sampleRate := range []uint32{16000, 32000, 44100, 48000, 96000} {
+		var batch batcher
+		audioDuration := media.TicksToDuration(media.AudioFrameSamples, sampleRate)
+		for cut := cutInterval; cut < time.Minute; cut += cutInterval {
+			last := media.FindAudioFrameIndex(cut, 0, sampleRate) - 1
+			require.True(t, batch.completesPart(media.TicksToDuration(last*media.AudioFrameSamples, sampleRate), audioDuration), "%d Hz, cut at %s", sampleRate, cut)
+		}
+	}
+}
+
+func TestPeriodicPingGoesWithVideoUnlessThatStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &nodeLink{linkState: linkState{connection: &linkConnection{}}}
+		publisher := &Publisher{startTime: time.Now(), active: link}
+		writeVideo := func() {
+			time.Sleep(time.Second / 15)
+			publisher.batcher.addFrame(&queuedFrame{HostFrame: HostFrame{Track: VideoTrack(0)}, writtenAt: time.Since(publisher.startTime)}, 0)
+			publisher.flushFrames()
+		}
+		writeVideo()
+		writeVideo()
+		publisher.maintainLink(link, time.Now(), false)
+		require.Zero(t, link.pingedAt)
+		writeVideo()
+		require.Equal(t, time.Now(), link.pingedAt)
+		require.True(t, link.hasQueuedVideo())
+
+		publisher.maintainLink(link, time.Now(), false)
+		for range 2 {
+			time.Sleep(maintenanceInterval)
+			publisher.maintainLink(link, time.Now(), false)
+			require.Equal(t, time.Now(), link.pingedAt)
+		}
+	})
 }

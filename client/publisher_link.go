@@ -43,6 +43,8 @@ type linkState struct {
 	reportedStandbys []string
 	// sendInterval is the node's latest publish.SendInterval.
 	sendInterval time.Duration
+	// isPingDue is true while the periodic ping waits for a flush with video.
+	isPingDue bool
 
 	roundTrip, minRoundTrip          time.Duration
 	pingedAt, videoPingedAt, heardAt time.Time
@@ -87,9 +89,15 @@ func parsePublishURL(text string) (address string, err error) {
 }
 
 func (l *nodeLink) enqueue(lane publish.Lane, message publish.Message) {
+	if l.appendMessage(lane, message); l.connection != nil {
+		l.wake(lane)
+	}
+}
+
+// appendMessage is enqueue for a message that waits for the lane's next write.
+func (l *nodeLink) appendMessage(lane publish.Lane, message publish.Message) {
 	if l.connection != nil {
 		l.connection.queues[lane] = publish.Append(l.connection.queues[lane], message)
-		l.wake(lane)
 	}
 }
 
@@ -98,6 +106,11 @@ func (l *nodeLink) wake(lane publish.Lane) {
 	case l.connection.wakeup[lane] <- struct{}{}:
 	default:
 	}
+}
+
+// hasQueuedVideo reports whether a message waits for the video lane's next write.
+func (l *nodeLink) hasQueuedVideo() bool {
+	return l.connection != nil && len(l.connection.queues[publish.LaneVideo]) > 0
 }
 
 func (l *nodeLink) disconnect(cause error) {
@@ -210,7 +223,7 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 	now := time.Since(p.startTime)
 	if lane == publish.LaneControl {
 		hasSkipped, hasVideo := link.sender.skipToLivePoint(&p.backlog, now), false
-		if buffer, hasVideo = link.sender.appendControlLane(buffer, &p.backlog, cmp.Or(p.finish, p.flushRequest)); hasVideo || hasSkipped {
+		if buffer, hasVideo = link.sender.appendControlLane(buffer, &p.backlog, cmp.Or(p.finish, p.flushRequest)); hasVideo || hasSkipped || link.hasQueuedVideo() {
 			link.wake(publish.LaneVideo)
 		}
 		if len(buffer) >= maxBatchSize {

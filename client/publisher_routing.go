@@ -87,7 +87,9 @@ func (p *Publisher) maintainLink(link *nodeLink, now time.Time, isOriginMissing 
 	case !link.awaitingSince.IsZero() && now.Sub(link.awaitingSince) > pongTimeout && now.Sub(link.heardAt) > pongTimeout, link.isVideoLaneSilent(now):
 		link.disconnect(errPongTimeout)
 	case link == p.active || isOriginMissing || !p.lateSince.IsZero() || now.Sub(link.pingedAt) >= standbyPingInterval:
-		p.sendPing(link, now)
+		if isOriginMissing || !p.deferPing(link, now) {
+			p.sendPing(link, now)
+		}
 	}
 	// Only the time in which this replica answers is evidence against the origin. After an
 	// outage of the host's own network, the origin's link may be the last to recover.
@@ -117,15 +119,29 @@ func (p *Publisher) reportStandbys() {
 }
 
 func (p *Publisher) sendPing(link *nodeLink, now time.Time) {
-	link.enqueue(publish.LaneControl, publish.Ping{Value: uint64(now.Sub(p.startTime))})
-	if elapsed := now.Sub(link.videoPingedAt); elapsed >= standbyPingInterval || link == p.active && elapsed >= videoPingInterval {
-		if link.videoPingedAt = now; link.videoAwaitingSince.IsZero() {
-			link.videoAwaitingSince = now
-		}
-		link.enqueue(publish.LaneVideo, publish.Ping{Value: link.window.sent})
+	videoInterval := standbyPingInterval
+	if link == p.active {
+		videoInterval = videoPingInterval
 	}
-	if link.pingedAt = now; link.awaitingSince.IsZero() {
-		link.awaitingSince = now
+	if link.queuePings(now, p.startTime, videoInterval); link.connection != nil {
+		link.wake(publish.LaneControl)
+	}
+	if link.hasQueuedVideo() {
+		link.wake(publish.LaneVideo)
+	}
+}
+
+// queuePings pings the control lane, and the video lane about every videoInterval. It wakes no writer.
+func (l *nodeLink) queuePings(now, startTime time.Time, videoInterval time.Duration) {
+	l.appendMessage(publish.LaneControl, publish.Ping{Value: uint64(now.Sub(startTime))})
+	if now.Sub(l.videoPingedAt) >= videoInterval-maintenanceInterval/2 {
+		if l.videoPingedAt = now; l.videoAwaitingSince.IsZero() {
+			l.videoAwaitingSince = now
+		}
+		l.appendMessage(publish.LaneVideo, publish.Ping{Value: l.window.sent})
+	}
+	if l.pingedAt, l.isPingDue = now, false; l.awaitingSince.IsZero() {
+		l.awaitingSince = now
 	}
 }
 

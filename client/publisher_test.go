@@ -153,13 +153,14 @@ func TestOnlyTheAudioBeforeACutIsSentWithoutVideo(t *testing.T) {
 	isFlushed := func(track Track, milliseconds time.Duration) bool {
 		at := milliseconds * time.Millisecond
 		batch.isScheduled = false
-		return batch.addFrame(queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: at, Keyframe: milliseconds == 1000}, writtenAt: at})
+		return batch.addFrame(&queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: at, Keyframe: milliseconds == 1000}, writtenAt: at}, 21333*time.Microsecond)
 	}
 	assert.True(t, isFlushed(TrackAudio, 990), "there is no video yet")
 	assert.True(t, isFlushed(VideoTrack(0), 1000))
 	assert.False(t, isFlushed(TrackAudio, 1011))
 	assert.True(t, isFlushed(VideoTrack(0), 1167))
 	assert.True(t, isFlushed(TrackAudio, 1181), "a cut is due at 1200 ms")
+	assert.False(t, isFlushed(TrackAudio, 1195), "it belongs to the next part")
 	assert.False(t, isFlushed(TrackAudio, 1203))
 	assert.True(t, isFlushed(TrackAudio, 1245), "video has stopped")
 }

@@ -35,7 +35,7 @@ func (p *Publisher) releaseFrames(dueTime time.Duration) {
 			p.queueReports(intake.numbers[frame.Track].skipFrame(frame.Track, p.backlog.tracks[frame.Track].end()))
 		} else {
 			p.backlog.add(queued)
-			needsFlush = p.batcher.addFrame(queued) || needsFlush
+			needsFlush = p.batcher.addFrame(&queued, intake.audioDuration) || needsFlush
 		}
 	}
 	for track, config := range intake.configs {
