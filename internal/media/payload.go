@@ -16,11 +16,17 @@ func BuildPayload(trackEntry TrackEntry, frames []Frame) []byte {
 
 // EncodeFrames returns the payload with frames.
 func EncodeFrames(frames []Frame) []byte {
-	size := 0
+	return appendFrames(make([]byte, 0, estimatePayloadSize(frames)), frames)
+}
+
+func estimatePayloadSize(frames []Frame) (size int) {
 	for _, frame := range frames {
 		size += len(frame.Data) + frameHeaderSize
 	}
-	payload := make([]byte, 0, size)
+	return size
+}
+
+func appendFrames(payload []byte, frames []Frame) []byte {
 	for _, frame := range frames {
 		payload = frame.AppendTo(payload)
 	}

@@ -3,6 +3,7 @@ package media
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/protocol/wire"
@@ -16,21 +17,39 @@ type SourceChunk struct {
 	Discontinuity uint32
 	// Times has one element for each frame.
 	Times []SourceTimes
+	// headroom is the memory before the Payload of SetFrames. Its first byte is 1 once an encoding uses it.
+	headroom []byte
 }
 
 // SourceTimes are the times that the publisher gave a frame, in whole microseconds. See GetSessionStart.
 type SourceTimes struct{ DecodeTime, CompositionOffset, CaptureOffset time.Duration }
 
-// Encode returns the encoding of c, which ends with its payload.
+// SetFrames sets Payload, FrameCount and DurationTicks. It leaves room for the other fields, so that the first Encode copies no frame.
+func (c *SourceChunk) SetFrames(frames []Frame) {
+	size := 96 + len(c.Channel) + len(c.Config.Data) + 16*len(frames)
+	buffer := appendFrames(make([]byte, size, size+estimatePayloadSize(frames)), frames)
+	c.headroom, c.Payload, c.FrameCount, c.DurationTicks = buffer[:size], buffer[size:], len(frames), 0
+	for _, frame := range frames {
+		c.DurationTicks += frame.Duration
+	}
+}
+
+// Encode returns the encoding of c, which ends with its payload. Calls for c and its copies must not be concurrent.
 func (c *SourceChunk) Encode() []byte {
-	buffer := c.AppendHeader(make([]byte, 0, 112+len(c.Channel)+len(c.Config.Data)+12*len(c.Times)+len(c.Payload)))
-	buffer = binary.AppendUvarint(append(c.Config.AppendTo(buffer), byte(c.Config.Codec)), uint64(c.Discontinuity))
+	header := c.AppendHeader(make([]byte, 0, 256))
+	header = binary.AppendUvarint(append(c.Config.AppendTo(header), byte(c.Config.Codec)), uint64(c.Discontinuity))
 	for _, times := range c.Times {
 		for _, value := range [...]time.Duration{times.DecodeTime, times.CompositionOffset, times.CaptureOffset} {
-			buffer = binary.AppendVarint(buffer, value.Microseconds())
+			header = binary.AppendVarint(header, value.Microseconds())
 		}
 	}
-	return append(buffer, c.Payload...)
+	size := len(c.headroom)
+	if size <= len(header) || c.headroom[0] != 0 || len(c.Payload) == 0 || &c.headroom[:size+1][size] != &c.Payload[0] {
+		return slices.Concat(header, c.Payload)
+	}
+	c.headroom[0] = 1
+	copy(c.headroom[size-len(header):], header)
+	return c.headroom[size-len(header) : size+len(c.Payload)]
 }
 
 // DecodeSourceChunk is the inverse of SourceChunk.Encode. The result aliases encoded.

@@ -109,9 +109,7 @@ type Cutter struct {
 	tickedAt time.Time
 	// earlierChunksEnd is the position up to which viewers may have chunks of earlier origins in the current show.
 	earlierChunksEnd time.Duration
-	// videoStreamedAt is when the latest video chunk was emitted. chunks is the buffer for Streamer.AppendChunks.
-	videoStreamedAt time.Time
-	chunks          []*media.SourceChunk
+	chunkQueue
 }
 
 // NewCutter returns a Cutter that continues after options.Tail. If it cannot read all of the tail, it
@@ -260,5 +258,6 @@ func (c *Cutter) findInput(track media.Track) *input {
 }
 
 func (c *Cutter) appendSlot(track media.Track, index uint64, payload []byte) {
+	c.emitChunks()
 	c.options.Log.Append(media.Part{PartKey: media.PartKey{Channel: c.options.Channel, Track: track, Index: index}, Payload: payload})
 }

@@ -23,7 +23,7 @@ func (c *Cutter) Configure(config media.TrackConfig) (err error) {
 }
 
 // AddFrame takes a live audio frame or video frame header of the current
-// session, and writes the entries that it completes. It ignores duplicates.
+// session, and writes the entries that it completes. It ignores duplicates. It takes ownership of header.Data, and recycles it.
 func (c *Cutter) AddFrame(header publish.Frame, now time.Time) error {
 	c.observeTime(now)
 	session := c.session

@@ -191,9 +191,8 @@ func (i *input) releaseFrame(number uint64) {
 }
 
 func (f *frame) releaseData() {
-	if f.input.session.heldBytes -= len(f.Data); f.input.track.IsVideo() {
-		publish.RecycleFrameData(f.Data)
-	}
+	f.input.session.heldBytes -= len(f.Data)
+	publish.RecycleFrameData(f.Data)
 	f.Data = nil
 }
 

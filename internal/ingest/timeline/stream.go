@@ -20,8 +20,29 @@ const (
 type Streamer interface {
 	// ListStreamedTracks returns the tracks whose chunks have a receiver. It is called for each frame.
 	ListStreamedTracks() media.TrackSet
-	// AppendChunks takes the chunks of one instant, audio first, and sets their Epoch and IsImmediate. It must not retain the slice.
+	// AppendChunks takes the chunks of one instant, and sets their Epoch and IsImmediate. It must not retain the slice.
 	AppendChunks(chunks []*media.SourceChunk)
+}
+
+// chunkQueue has the chunks that are not yet passed to the Streamer. They always precede a later part.
+type chunkQueue struct {
+	chunks []*media.SourceChunk
+	// isHeld is true from HoldChunks to ReleaseChunks. isAudioDue is true if audio is to be streamed then.
+	isHeld, isAudioDue bool
+	// videoStreamedAt is when the latest video chunk was queued.
+	videoStreamedAt time.Time
+}
+
+// HoldChunks gathers the chunks of the next frames, so that ReleaseChunks passes them on in one call, with their audio in one chunk.
+func (c *Cutter) HoldChunks() { c.isHeld = true }
+
+// ReleaseChunks ends HoldChunks.
+func (c *Cutter) ReleaseChunks() {
+	if c.isAudioDue {
+		c.queueAudioChunks()
+	}
+	c.isHeld = false
+	c.emitChunks()
 }
 
 // canStream reports whether a later origin would give the next frames of input the same positions, and a receiver needs them.
@@ -64,29 +85,30 @@ func (c *Cutter) findUnstreamed(input *input) int {
 // streamFrames emits the chunks that are due after a header or data of input has arrived.
 func (c *Cutter) streamFrames(input *input) {
 	if input.track.IsVideo() {
-		c.streamVideo(input)
+		c.queueVideoChunks(input)
 	} else if index := c.findUnstreamed(input); index >= 0 &&
 		(c.tickedAt.Sub(input.pending[index].arrivedAt) >= maxAudioWait || c.tickedAt.Sub(c.videoStreamedAt).Abs() >= videoStreamTimeout) {
-		c.streamAudio()
+		c.isAudioDue = true
+	}
+	if !c.isHeld {
+		c.ReleaseChunks()
 	}
 }
 
 // streamAudio emits the audio that waits for a video frame.
-func (c *Cutter) streamAudio() { c.emitChunks(c.appendAudioChunks(c.chunks[:0])) }
+func (c *Cutter) streamAudio() {
+	c.queueAudioChunks()
+	c.emitChunks()
+}
 
-func (c *Cutter) streamVideo(video *input) {
-	chunks := c.chunks[:0]
+func (c *Cutter) queueVideoChunks(video *input) {
 	for next, index := c.findStreamedPicture(video); next != nil && next.Data != nil; next, index = c.findStreamedPicture(video) {
-		if len(chunks) == 0 {
-			chunks = c.appendAudioChunks(chunks)
-		}
+		c.queueAudioChunks()
 		placed := placeVideoFrame(next, c.session.offset)
 		placed.Duration = toVideoTicks(next.findPosition()+video.predictInterval(next)) - placed.DecodeTime
-		chunk := c.startChunk(next, index, placed.DecodeTime)
-		addChunkFrame(chunk, next, placed)
-		chunks, c.videoStreamedAt = append(chunks, chunk), c.tickedAt
+		c.queueChunk([]*frame{next}, []media.Frame{placed}, index)
+		c.videoStreamedAt = c.tickedAt
 	}
-	c.emitChunks(chunks)
 }
 
 // findStreamedPicture returns the next frame to stream, which may lack its data, or nil, and the lowest index of its part.
@@ -113,46 +135,51 @@ func (i *input) predictInterval(picture *frame) time.Duration {
 	return min(max(interval, time.Millisecond), targetPartDuration)
 }
 
-func (c *Cutter) appendAudioChunks(chunks []*media.SourceChunk) []*media.SourceChunk {
+func (c *Cutter) queueAudioChunks() {
 	audio := c.findInput(media.TrackAudio)
-	if audio == nil {
-		return chunks
+	if c.isAudioDue = false; audio == nil {
+		return
 	}
-	var chunk *media.SourceChunk
-	for index := c.findUnstreamed(audio); index >= 0; index = c.findUnstreamed(audio) {
-		next := audio.pending[index]
-		audioEnd, _ := c.findAudioEnd(next.format.description.Timescale)
-		placed := media.Frame{DecodeTime: audioEnd + int64(index)*media.AudioFrameSamples, Duration: media.AudioFrameSamples, Keyframe: true, Data: next.Data}
-		if chunk == nil || chunk.FrameCount == media.MaxChunkFrames {
-			chunk = c.startChunk(next, c.nextIndex, placed.DecodeTime)
-			chunks = append(chunks, chunk)
+	for first := c.findUnstreamed(audio); first >= 0; first = c.findUnstreamed(audio) {
+		audioEnd, _ := c.findAudioEnd(audio.pending[first].format.description.Timescale)
+		placed := make([]media.Frame, 0, media.MaxChunkFrames)
+		for index := first; index < len(audio.pending) && len(placed) < cap(placed) && (index == first || c.continuesStream(audio, index)); index++ {
+			placed = append(placed, media.Frame{
+				DecodeTime: audioEnd + int64(index)*media.AudioFrameSamples, Duration: media.AudioFrameSamples, Keyframe: true, Data: audio.pending[index].Data,
+			})
 		}
-		addChunkFrame(chunk, next, placed)
+		c.queueChunk(audio.pending[first:first+len(placed)], placed, c.nextIndex)
 	}
-	return chunks
 }
 
-func (c *Cutter) startChunk(first *frame, partIndex uint64, startTicks int64) *media.SourceChunk {
-	chunk := &media.SourceChunk{Config: first.format.config, Discontinuity: first.Discontinuity, Chunk: media.Chunk{
+// queueChunk takes consecutive frames, each of them on the timeline, and the lowest index of their part.
+func (c *Cutter) queueChunk(sources []*frame, placed []media.Frame, partIndex uint64) {
+	first := sources[0]
+	// A typical chunk and its times take one allocation.
+	allocated := new(struct {
+		media.SourceChunk
+		times [3]media.SourceTimes
+	})
+	chunk := &allocated.SourceChunk
+	*chunk = media.SourceChunk{Config: first.format.config, Discontinuity: first.Discontinuity, Times: allocated.times[:0], Chunk: media.Chunk{
 		Channel: c.options.Channel, Track: first.Track, Session: c.session.id, FirstFrame: first.Number, Index: partIndex,
 		DiscontinuitySequence: c.last.DiscontinuitySequence, InitVersion: first.format.version, Timescale: first.format.description.Timescale,
-		StartTicks: startTicks, Keyframe: first.Keyframe || !first.Track.IsVideo(),
+		StartTicks: placed[0].DecodeTime, Keyframe: first.Keyframe || !first.Track.IsVideo(),
 	}}
 	if chunk.CaptureTime = c.last.CaptureTime.Add(chunk.Start() - c.last.Start).Truncate(time.Microsecond); c.options.GetAccessVersion != nil {
 		chunk.AccessVersion = c.options.GetAccessVersion()
 	}
-	return chunk
+	for _, source := range sources {
+		chunk.Times = append(chunk.Times, media.SourceTimes{DecodeTime: source.DecodeTime, CompositionOffset: source.CompositionOffset, CaptureOffset: source.CaptureOffset})
+	}
+	chunk.SetFrames(placed)
+	first.input.nextStreamed, c.chunks = chunk.EndFrame(), append(c.chunks, chunk)
 }
 
-func addChunkFrame(chunk *media.SourceChunk, source *frame, placed media.Frame) {
-	chunk.Payload, chunk.FrameCount, chunk.DurationTicks = placed.AppendTo(chunk.Payload), chunk.FrameCount+1, chunk.DurationTicks+placed.Duration
-	chunk.Times = append(chunk.Times, media.SourceTimes{DecodeTime: source.DecodeTime, CompositionOffset: source.CompositionOffset, CaptureOffset: source.CaptureOffset})
-	source.input.nextStreamed = source.Number + 1
-}
-
-func (c *Cutter) emitChunks(chunks []*media.SourceChunk) {
-	if c.chunks = chunks; len(chunks) > 0 {
-		c.options.Streamer.AppendChunks(chunks)
-		clear(chunks)
+func (c *Cutter) emitChunks() {
+	if len(c.chunks) > 0 {
+		c.options.Streamer.AppendChunks(c.chunks)
+		clear(c.chunks)
+		c.chunks = c.chunks[:0]
 	}
 }

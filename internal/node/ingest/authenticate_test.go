@@ -37,7 +37,7 @@ func TestNodeWithAnOldRecordAcceptsNoReplacedKey(t *testing.T) {
 	for name, call := range map[string]func(*testing.T, *Service) error{
 		"status": func(t *testing.T, hosts *Service) error {
 			// The node is the origin, so it needs no other node for the show's state.
-			hosts.retainChannel(testChannel).show = &show{lastSaved: &media.IndexEntry{}, events: &eventLog{}}
+			hosts.retainChannel(testChannel).show = &show{lastSaved: &media.IndexEntry{}, events: &eventLog{}, worker: &originWorker{}}
 			_, err := (&sellerStatus{Service: hosts}).getStatus(t.Context(), browser.StatusRequest{Channel: testChannel, StreamKey: testStreamKey})
 			return err
 		},

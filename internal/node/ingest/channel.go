@@ -20,8 +20,6 @@ const (
 	claimTimeout = 3 * time.Second
 	// maxClockError is how far in the future a host's session may seem to start.
 	maxClockError = 5 * time.Second
-	// backlogPollInterval is a quarter of the interval between entries.
-	backlogPollInterval = 50 * time.Millisecond
 )
 
 // channel is a channel that has a host connected to this node, or its origin here.
@@ -59,7 +57,7 @@ func (c *channel) removeConnection(host *connection) {
 
 func (c *channel) detachConnection(host *connection) {
 	delete(c.connections, host)
-	if c.show == nil {
+	if host.isDetached = true; c.show == nil {
 		return
 	}
 	if delete(c.show.replacedLanes, host); c.show.host == host {
@@ -101,7 +99,7 @@ func (c *channel) sendRoute(host *connection) {
 	}
 	route.URLs = c.service.listPublishURLs(c.id, origin)
 	host.send(c.service.convertRoute(host, route), 0)
-	host.answeredAt = time.Now()
+	host.answeredAt = c.service.env.Transport.Now()
 }
 
 func (c *channel) replaceShow(replacement *show) {
@@ -114,25 +112,12 @@ func (c *channel) replaceShow(replacement *show) {
 	}
 }
 
-// handleMessage returns a publish.Refusal if the host must stop.
-func (c *channel) handleMessage(ctx context.Context, host *connection, message publish.Message) error {
-	if start, isStart := message.(publish.Start); isStart && start.IsReplaced {
-		return c.startReplacedLane(ctx, host, start)
-	} else if isStart {
-		if err := c.authorizeSession(ctx, host, start); err != nil {
-			return err
-		}
+// handleMessage returns a publish.Refusal if the host must stop. It requires c.mutex. now is cluster time.
+func (c *channel) handleMessage(ctx context.Context, host *connection, message publish.Message, now time.Time) error {
+	if ping, isPing := message.(publish.Ping); isPing {
+		host.send(publish.Pong{Value: ping.Value, Time: now}, 0)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	isAttached := func() bool { _, exists := c.connections[host]; return exists }
-	for host.hello.Lane == publish.LaneVideo && c.show != nil && c.show.cutter.IsBacklogFull() && ctx.Err() == nil && isAttached() {
-		// The next entries take the queued frames. Until then, TCP's flow control holds the host back.
-		c.mutex.Unlock()
-		time.Sleep(backlogPollInterval)
-		c.mutex.Lock()
-	}
-	if !isAttached() {
+	if host.isDetached {
 		return nil
 	}
 	switch message := message.(type) {
@@ -147,20 +132,23 @@ func (c *channel) handleMessage(ctx context.Context, host *connection, message p
 		}
 		return nil
 	case publish.Ping:
-		host.answeredAt = time.Now()
-	case publish.Frame:
+		host.answeredAt = now
+	case *publish.Frame:
 		// On a slow uplink the pings wait behind a resend. A host that hears nothing would start that again.
-		if time.Since(host.answeredAt) > routeRepeatInterval {
+		if now.Sub(host.answeredAt).Abs() > routeRepeatInterval {
 			c.sendRoute(host)
 		}
 	case publish.Start:
+		if message.IsReplaced {
+			return nil // startReplacedLane has handled it.
+		}
 		host.start, host.credit, host.advisor = message, creditState{}, bitrate.NewAdvisor(time.Now())
 		return c.startSession(host)
 	}
 	if c.show == nil || host.start.Term != c.show.term || host.start.Session == 0 || host.start.Session != c.show.cutter.Session() && !host.start.IsReplaced {
 		return nil
 	}
-	if err := c.show.handleMessage(host, message); err != nil {
+	if err := c.show.handleMessage(host, message, now); err != nil {
 		return publish.Refusal{Code: publish.CodeInvalidMedia, Reason: err.Error()}
 	}
 	return nil

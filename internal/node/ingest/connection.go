@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -37,7 +38,11 @@ type connection struct {
 	// start is the host's latest Start, and isClaiming is true during a claim. channel.mutex guards both.
 	start      publish.Start
 	isClaiming bool
-	// answeredAt is when the node last sent a Route or a Pong. channel.mutex guards it.
+	// isDetached is true once the connection is not among its channel's. channel.mutex guards it.
+	isDetached bool
+	// batchedAt is when the latest batch of messages was handled, on the monotonic clock. channel.mutex guards it.
+	batchedAt time.Time
+	// answeredAt is the cluster time at which the node last sent a Route or a Pong. channel.mutex guards it.
 	answeredAt time.Time
 	credit     creditState
 	// sendInterval is the last publish.SendInterval that the host was sent. channel.mutex guards it.
@@ -49,9 +54,9 @@ type connection struct {
 
 	mutex  sync.Mutex // guards the fields below
 	outbox []byte
-	// flushTimer runs flush if outbox is not empty and isWriting is false.
-	flushTimer           *time.Timer
-	isWriting, isRefused bool
+	// flushTimer runs flush if outbox is not empty, unless isWriting or isCorked is true.
+	flushTimer                     *time.Timer
+	isWriting, isCorked, isRefused bool
 }
 
 func (s *Service) serveNative(ctx context.Context, conn net.Conn, markAuthenticated func()) {
@@ -102,18 +107,8 @@ func (s *Service) readMessages(ctx context.Context, host *connection, reader *pu
 			extendedAt = time.Now()
 			host.extendDeadline()
 		}
-		message, err := reader.Read()
-		if err != nil {
-			return err
-		}
-		if ping, isPing := message.(publish.Ping); isPing {
-			host.send(publish.Pong{Value: ping.Value, Time: s.env.Transport.Now()}, 0)
-		}
-		// Only this goroutine writes host.start.
-		if frame, isFragment := message.(publish.Fragment); isFragment && host.start.Version < publish.Version {
-			channel.waitForLegacyCredit(ctx, host, frame)
-		}
-		if err := channel.handleMessage(ctx, host, message); err != nil {
+		batch, err := reader.ReadBatch()
+		if err = cmp.Or(channel.handleBatch(ctx, host, batch), err); err != nil {
 			return err
 		}
 	}
@@ -140,7 +135,7 @@ func (c *connection) enqueue(message publish.Message, delay time.Duration) {
 	case len(c.outbox) > maxOutboxBytes:
 		c.expireDeadline()
 	default:
-		if !c.isWriting && (delay == 0 || len(c.outbox) == 0) {
+		if !c.isWriting && !c.isCorked && (delay == 0 || len(c.outbox) == 0) {
 			c.flushTimer.Reset(delay)
 		}
 		c.outbox = publish.Append(c.outbox, message)
@@ -171,9 +166,29 @@ func (c *connection) refuse(refusal publish.Refusal) {
 	c.isRefused = true
 }
 
+// cork gathers messages until uncork, which saves each its timer, goroutine and write. Only the connection's reader calls it.
+func (c *connection) cork() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCorked = true
+}
+
+// uncork writes the queued messages. It blocks while the host does not read them, at most until the deadline.
+func (c *connection) uncork() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCorked = false
+	c.writeOutbox()
+}
+
 func (c *connection) flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.writeOutbox()
+}
+
+// writeOutbox requires c.mutex, and releases it during each write.
+func (c *connection) writeOutbox() {
 	for !c.isWriting && len(c.outbox) > 0 {
 		buffer := c.outbox
 		c.outbox, c.isWriting = nil, true

@@ -47,6 +47,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) countDefect(defect gateway.Defect) { m.defects.WithLabelValues(string(defect)).Inc() }
 
+func (m *metrics) countReceived(audioBytes, videoBytes int) {
+	if audioBytes > 0 {
+		m.audioBytes.Add(float64(audioBytes))
+	}
+	if videoBytes > 0 {
+		m.videoBytes.Add(float64(videoBytes))
+	}
+}
+
 func (m *metrics) observeEntry(entry *media.IndexEntry) {
 	switch {
 	case entry.Hold:

@@ -172,6 +172,7 @@ func (s *Service) withShow(id string, use func(*show)) bool {
 	channel.mutex.Lock()
 	defer channel.mutex.Unlock()
 	if channel.show != nil {
+		channel.show.takeNotices()
 		use(channel.show)
 	}
 	return channel.show != nil

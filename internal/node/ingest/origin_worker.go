@@ -2,18 +2,26 @@ package ingest
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 )
 
+// maxPollInterval is the longest interval between a host's batches at which they poll its worker. It covers 15 frames a second.
+const maxPollInterval = 80 * time.Millisecond
+
 // originWorker passes one origin's ticks and save notices to its show. Their sources
 // serve all channels, so only the worker's own goroutine waits for the channel's mutex.
+// That sleeps while the reader of a steady host polls the worker at each batch.
 type originWorker struct {
 	channel *channel
 	origin  *replica.Origin
-	// tickDue and noticesQueued have a buffer of one.
-	tickDue, noticesQueued chan struct{}
+	// wake has a buffer of one.
+	wake chan struct{}
+	// isPolled is true if a batch is expected within maxPollInterval. A tick that no batch takes resets it.
+	isPolled, isTickDue atomic.Bool
 
 	mutex sync.Mutex // guards notices
 	// notices has at most one element for each unsaved part. The show appends no part while the worker waits.
@@ -46,7 +54,7 @@ func (l *inheritedLog) FindSaved(track media.Track, index uint64) (media.SaveNot
 
 // runOrigin runs the show of origin until that is done.
 func (s *Service) runOrigin(origin *replica.Origin) {
-	worker := &originWorker{channel: s.retainChannel(origin.Channel()), origin: origin, tickDue: make(chan struct{}, 1), noticesQueued: make(chan struct{}, 1)}
+	worker := &originWorker{channel: s.retainChannel(origin.Channel()), origin: origin, wake: make(chan struct{}, 1)}
 	defer s.releaseChannel(worker.channel)
 	s.mutex.Lock()
 	s.originWorkers[worker] = struct{}{}
@@ -62,7 +70,10 @@ func (s *Service) requestTicks() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for worker := range s.originWorkers {
-		notify(worker.tickDue)
+		if worker.isTickDue.Swap(true) || !worker.isPolled.Load() {
+			worker.isPolled.Store(false)
+			notify(worker.wake)
+		}
 	}
 }
 
@@ -80,11 +91,9 @@ func (w *originWorker) run(recordRefreshed <-chan struct{}) {
 	w.startShow(readInheritedLog(w.origin), recordRefreshed)
 	for {
 		select {
-		case <-w.noticesQueued:
-			w.updateShow(func(*show) {})
-		case <-w.tickDue:
+		case <-w.wake:
 			w.updateShow(func(current *show) {
-				if current.tick() {
+				if w.isTickDue.Swap(false) && current.tick() {
 					go w.origin.Release()
 					w.channel.replaceShow(nil)
 				}
@@ -99,8 +108,9 @@ func (w *originWorker) run(recordRefreshed <-chan struct{}) {
 func (w *originWorker) queueNotice(notice media.SaveNotice) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.notices = append(w.notices, notice)
-	notify(w.noticesQueued)
+	if w.notices = append(w.notices, notice); !w.isPolled.Load() {
+		notify(w.wake)
+	}
 }
 
 func (w *originWorker) startShow(log *inheritedLog, recordRefreshed <-chan struct{}) {
@@ -110,7 +120,7 @@ func (w *originWorker) startShow(log *inheritedLog, recordRefreshed <-chan struc
 	case <-w.origin.Done():
 		// Its successor may already have started.
 	default:
-		w.channel.replaceShow(newShow(w.channel.service, log, recordRefreshed))
+		w.channel.replaceShow(newShow(w, log, recordRefreshed))
 	}
 }
 
@@ -118,14 +128,45 @@ func (w *originWorker) startShow(log *inheritedLog, recordRefreshed <-chan struc
 func (w *originWorker) updateShow(update func(*show)) {
 	w.channel.mutex.Lock()
 	defer w.channel.mutex.Unlock()
-	w.mutex.Lock()
-	notices := w.notices
-	w.notices, w.spare = w.spare[:0], notices
-	w.mutex.Unlock()
-	if current := w.channel.show; current != nil && current.origin == w.origin {
-		for _, notice := range notices {
-			current.handleSaved(notice)
-		}
+	if current := w.channel.show; current != nil && current.worker == w {
+		current.takeNotices()
 		update(current)
+	} else {
+		w.swapNotices()
+	}
+}
+
+// swapNotices returns the queued notices, which are valid while the caller holds the channel's mutex.
+func (w *originWorker) swapNotices() []media.SaveNotice {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.notices, w.spare = w.spare[:0], w.notices
+	return w.spare
+}
+
+func (s *show) takeNotices() {
+	for _, notice := range s.worker.swapNotices() {
+		s.handleSaved(notice)
+	}
+}
+
+// pollWorker takes the notices and the tick that are due at a batch of the host's control lane, interval after the previous one.
+func (s *show) pollWorker(interval time.Duration) {
+	if s.takeNotices(); interval > maxPollInterval || s.needsWorker() {
+		s.stopPolling()
+	} else if s.worker.isPolled.Store(true); s.worker.isTickDue.Swap(false) {
+		s.tick() // An origin with a host is needed.
+	}
+}
+
+// needsWorker reports whether more than acknowledgements wait for the notices, or the host competes for credit in the order of the ticks.
+func (s *show) needsWorker() bool {
+	return s.host == nil || s.finish != nil || s.entrySaved != nil || s.host.credit.requestedBytes > 0 || len(s.replacedLanes) > 0 || s.cutter.HasUnsavedEvents()
+}
+
+// stopPolling makes the worker pass on each notice at once, until the next pollWorker.
+func (s *show) stopPolling() {
+	if s.worker.isPolled.Swap(false) {
+		notify(s.worker.wake)
 	}
 }

@@ -48,7 +48,7 @@ func (c *channel) startReplacedLane(ctx context.Context, host *connection, start
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	host.start, host.credit = start, creditState{}
-	if _, isAttached := c.connections[host]; isAttached && c.show != nil && start.Term == c.show.term {
+	if !host.isDetached && c.show != nil && start.Term == c.show.term {
 		if c.show.host == host {
 			c.show.host = nil
 		}
@@ -58,12 +58,12 @@ func (c *channel) startReplacedLane(ctx context.Context, host *connection, start
 }
 
 // handleReplacedMessage takes a message that follows a Start with IsReplaced.
-func (s *show) handleReplacedMessage(from *connection, message publish.Message) error {
+func (s *show) handleReplacedMessage(from *connection, message publish.Message, now time.Time) error {
 	lane := s.replacedLanes[from]
 	if lane == nil {
 		return nil
 	} else if from.hello.Lane == publish.LaneVideo {
-		return s.handleVideoLaneMessage(from, lane, message)
+		return s.handleVideoLaneMessage(from, lane, message, now)
 	} else if request, isRequest := message.(publish.CreditRequest); isRequest {
 		from.credit.addRequest(request)
 	}

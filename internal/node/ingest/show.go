@@ -18,6 +18,8 @@ type show struct {
 	origin  *replica.Origin
 	term    publish.Term
 	cutter  *timeline.Cutter
+	worker  *originWorker
+	batch   batchState
 	// host is the control lane of the current session, or nil.
 	host        *connection
 	hostHeardAt time.Time
@@ -56,10 +58,11 @@ type show struct {
 	closed chan struct{}
 }
 
-func newShow(service *Service, log *inheritedLog, recordRefreshed <-chan struct{}) *show {
+func newShow(worker *originWorker, log *inheritedLog, recordRefreshed <-chan struct{}) *show {
+	service := worker.channel.service
 	now, origin, tail, nextIndex := service.env.Transport.Now(), log.Origin, log.tail, log.nextIndex
 	s := &show{
-		service: service, origin: origin, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
+		service: service, origin: origin, worker: worker, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
 		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}), replacedLanes: map[*connection]*replacedLane{},
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(),
 	}
@@ -125,20 +128,20 @@ func (s *show) close() {
 }
 
 // handleMessage takes a message of the current session, or of a replaced host.
-func (s *show) handleMessage(from *connection, message publish.Message) error {
+func (s *show) handleMessage(from *connection, message publish.Message, now time.Time) error {
 	if from.start.IsReplaced {
-		return s.handleReplacedMessage(from, message)
+		return s.handleReplacedMessage(from, message, now)
 	}
 	if s.observeUplink(message); from.hello.Lane == publish.LaneVideo {
-		return s.handleVideoLaneMessage(from, s.cutter, message)
+		return s.handleVideoLaneMessage(from, s.cutter, message, now)
 	} else if from != s.host {
 		return nil
 	}
-	s.hostHeardAt = s.service.env.Transport.Now()
+	s.hostHeardAt = now
 	switch message := message.(type) {
-	case publish.Frame:
-		s.service.metrics.audioBytes.Add(float64(len(message.Data)))
-		return s.cutter.AddFrame(message, s.hostHeardAt)
+	case *publish.Frame:
+		s.batch.audioBytes += len(message.Data)
+		return s.cutter.AddFrame(*message, s.hostHeardAt)
 	case publish.Config:
 		return s.cutter.Configure(media.TrackConfig(message))
 	case publish.Ping:
@@ -163,16 +166,16 @@ type backlogReceiver interface {
 	AwaitsAudioBacklog() bool
 }
 
-func (s *show) handleVideoLaneMessage(from *connection, receiver backlogReceiver, message publish.Message) error {
+func (s *show) handleVideoLaneMessage(from *connection, receiver backlogReceiver, message publish.Message, now time.Time) error {
 	switch message := message.(type) {
-	case publish.Fragment:
-		s.service.metrics.videoBytes.Add(float64(len(message.Data)))
+	case *publish.Fragment:
+		s.batch.videoBytes += len(message.Data)
 		return receiver.AddVideoData(message.Track, message.Number, message.Data)
 	case publish.Config:
 		from.backlogConfigs[message.Track] = media.TrackConfig(message)
-	case publish.Frame:
-		s.service.metrics.audioBytes.Add(float64(len(message.Data)))
-		return receiver.AddBacklogFrame(message, from.backlogConfigs[message.Track], s.service.env.Transport.Now())
+	case *publish.Frame:
+		s.batch.audioBytes += len(message.Data)
+		return receiver.AddBacklogFrame(*message, from.backlogConfigs[message.Track], now)
 	}
 	return nil
 }
@@ -237,7 +240,7 @@ func (s *show) tick() bool {
 }
 
 func (s *show) watchEntrySaved() <-chan struct{} {
-	if s.entrySaved == nil {
+	if s.stopPolling(); s.entrySaved == nil {
 		s.entrySaved = make(chan struct{})
 	}
 	return s.entrySaved

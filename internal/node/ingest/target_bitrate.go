@@ -13,14 +13,14 @@ func (s *show) observeUplink(message publish.Message) {
 		return
 	}
 	switch message := message.(type) {
-	case publish.Frame:
+	case *publish.Frame:
 		if !message.Track.IsVideo() {
 			s.host.advisor.AddAudio(message.Size)
 		} else if !message.IsBacklog {
-			s.host.advisor.AddHeader(message.Track, message.Number, message.Keyframe, time.Now())
+			s.host.advisor.AddHeader(message.Track, message.Number, message.Keyframe, s.batch.arrivedAt)
 		}
-	case publish.Fragment:
-		s.host.advisor.AddVideoData(message.Track, message.Number, message.Size, time.Now())
+	case *publish.Fragment:
+		s.host.advisor.AddVideoData(message.Track, message.Number, message.Size, s.batch.arrivedAt)
 	}
 }
 

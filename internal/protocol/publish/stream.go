@@ -19,7 +19,9 @@ const (
 	// maxBodySize is the body size limit of every message.
 	maxBodySize = MaxFragmentSize + 64
 	// initialBufferSize holds every message that an idle connection receives.
-	initialBufferSize = 512
+	initialBufferSize = 1024
+	// maxBatchLength bounds the work that a caller of ReadBatch does at once.
+	maxBatchLength = 32
 )
 
 // Append appends the encoding of message to buffer.
@@ -36,6 +38,10 @@ type Reader struct {
 	source *bufio.Reader
 	// partial holds each track's incomplete video frame.
 	partial [media.TrackCount]Fragment
+	// batch is the latest result of ReadBatch, which points into frames and fragments.
+	batch     []Message
+	frames    []Frame
+	fragments []Fragment
 }
 
 // NewReader returns a Reader of source.
@@ -64,20 +70,46 @@ func (r *Reader) ReadHello() (Hello, error) {
 // Read returns the next message, which the caller may retain. It skips unknown
 // message types and trailing fields, which later versions may add.
 func (r *Reader) Read() (Message, error) {
-	for {
+	batch, err := r.readMessages(1)
+	if err != nil {
+		return nil, err
+	}
+	switch message := batch[0].(type) {
+	case *Frame:
+		return *message, nil
+	case *Fragment:
+		return *message, nil
+	}
+	return batch[0], nil
+}
+
+// ReadBatch is Read for the next message and those that have arrived with it. An error follows the messages that it returns.
+// To save allocations, the batch has *Frame and *Fragment. It and they are valid until the next call, and their Data is the caller's.
+func (r *Reader) ReadBatch() ([]Message, error) { return r.readMessages(maxBatchLength) }
+
+func (r *Reader) readMessages(maxCount int) ([]Message, error) {
+	r.batch, r.frames, r.fragments = r.batch[:0], r.frames[:0], r.fragments[:0]
+	for len(r.batch) == 0 || len(r.batch) < maxCount && r.hasMessage() {
 		kind, body, err := r.readBody()
 		if err != nil {
-			return nil, err
+			return r.batch, err
 		}
 		reader := wire.NewReader(body)
 		message := r.decode(kind, &reader)
 		if err := reader.Err(); err != nil {
-			return nil, fmt.Errorf("decode a message of type %d: %w", kind, err)
+			return r.batch, fmt.Errorf("decode a message of type %d: %w", kind, err)
 		}
 		if message != nil {
-			return message, nil
+			r.batch = append(r.batch, message)
 		}
 	}
+	return r.batch, nil
+}
+
+// hasMessage reports whether readBody would return without a read.
+func (r *Reader) hasMessage() bool {
+	buffered, _ := r.source.Peek(r.source.Buffered()) // That cannot fail.
+	return len(buffered) >= headerSize && len(buffered) >= headerSize+int(binary.BigEndian.Uint16(buffered[1:]))
 }
 
 // readBody returns a body that is valid until the next call.
@@ -133,8 +165,11 @@ func (r *Reader) decode(kind messageType, reader *wire.Reader) Message {
 		}
 	case typeFrame:
 		frame := readFrame(reader)
-		frame.Data = bytes.Clone(frame.Data)
-		return frame
+		if len(frame.Data) > 0 {
+			frame.Data = append(allocateFrameData(len(frame.Data)), frame.Data...)
+		}
+		r.frames = append(r.frames, frame)
+		return &r.frames[len(r.frames)-1]
 	case typeFragment:
 		return r.assembleFrame(reader)
 	case typeAcknowledgement:
@@ -179,7 +214,6 @@ func (r *Reader) assembleFrame(reader *wire.Reader) Message {
 	if frame.Data = append(frame.Data, fragment.Data...); len(frame.Data) < frame.Size {
 		return nil
 	}
-	complete := *frame
-	*frame = Fragment{}
-	return complete
+	r.fragments, *frame = append(r.fragments, *frame), Fragment{}
+	return &r.fragments[len(r.fragments)-1]
 }
