@@ -39,7 +39,7 @@ func (r *IndexRecord) Encode() []byte {
 // encodeEnvelope returns the entry's extension and the origin state. They follow a version 1
 // state without a mapping, after which release 65ef63e ignores the rest of the field.
 func (r *IndexRecord) encodeEnvelope() []byte {
-	extension := r.Entry.AppendExtension(nil)
+	extension := r.Entry.AppendExtension(make([]byte, 0, 160))
 	if len(extension) == 0 && (len(r.OriginState) == 0 || r.OriginState[0] != originStateVersion) {
 		return r.OriginState
 	}

@@ -53,6 +53,8 @@ type Directory struct {
 	cache       sync.Map
 	cachedCount atomic.Int64
 	revision    atomic.Int64
+	// changeCount counts the records that have been replaced or added.
+	changeCount atomic.Uint64
 	// currentUntil is nil in a directory that follows no source.
 	currentUntil atomic.Pointer[time.Time]
 
@@ -255,6 +257,7 @@ func (d *Directory) apply(update Update, wakesWatchers bool) {
 	for _, channel := range channels {
 		if d.changeLog.add(channel) {
 			d.cache.Delete(channel.ID)
+			d.changeCount.Add(1)
 		}
 	}
 	for _, setting := range update.Settings {

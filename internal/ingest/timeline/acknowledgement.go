@@ -48,19 +48,39 @@ func (i *input) countRangesUpTo(number uint64) int {
 	return sort.Search(len(i.ranges), func(index int) bool { return i.ranges[index].first > number })
 }
 
-// findRange returns the range that has the frame with number, or nil.
-func (i *input) findRange(number uint64) *frameRange {
-	if count := i.countRangesUpTo(number); count > 0 && number < i.ranges[count-1].end() {
-		return i.ranges[count-1]
+// findRange returns the range that has the frame with number, or nil. Of a saved range it returns a copy.
+func (i *input) findRange(number uint64) (found *frameRange) {
+	if number >= i.namedEnd {
+		return nil
 	}
-	return nil
+	if count := i.countRangesUpTo(number); count > 0 {
+		found = i.ranges[count-1]
+	}
+	if count := i.saved.countUpTo(number); count > 0 && (found == nil || found.first <= i.saved[count-1].first) {
+		found = i.saved[count-1].expand(i)
+	}
+	if found == nil || number >= found.end() {
+		return nil
+	}
+	return found
 }
 
 func (i *input) addRange(added *frameRange) {
-	added.input, i.ranges = i, slices.Insert(i.ranges, i.countRangesUpTo(added.first), added)
-	if !added.isSaved {
+	if added.input, i.namedEnd = i, max(i.namedEnd, added.end()); added.isSaved {
+		i.saved.add(added)
+	} else {
+		i.ranges = slices.Insert(i.ranges, i.countRangesUpTo(added.first), added)
 		i.session.unsaved[added.slot] = append(i.session.unsaved[added.slot], added)
 	}
+}
+
+// removeRange reports whether removed was among i.ranges.
+func (i *input) removeRange(removed *frameRange) bool {
+	index := slices.Index(i.ranges, removed)
+	if index >= 0 {
+		i.ranges = slices.Delete(i.ranges, index, index+1)
+	}
+	return index >= 0
 }
 
 // settleSlot acknowledges the frames that notice covers. The slot's content may be that of an earlier origin.
@@ -70,7 +90,9 @@ func (c *Cutter) settleSlot(session *session, notice media.SaveNotice) {
 		if saved.release(); notice.Track != media.TrackIndex {
 			saved.hash = notice.Hash
 		}
-		saved.isSaved, saved.changedAt = true, c.tickedAt
+		if saved.isSaved, saved.changedAt = true, c.tickedAt; saved.input.removeRange(saved) {
+			saved.input.saved.add(saved)
+		}
 		c.acknowledgeRange(saved)
 	}
 	delete(session.unsaved, key)
@@ -79,7 +101,7 @@ func (c *Cutter) settleSlot(session *session, notice media.SaveNotice) {
 // release frees what the origin holds for r.
 func (r *frameRange) release() {
 	for number := r.first; r.part != nil && number < r.end(); number++ {
-		if held := r.input.held[number]; held != nil && !held.isLate {
+		if held := r.input.held.find(number); held != nil && !held.isLate {
 			r.input.releaseFrame(number)
 		}
 	}
@@ -111,9 +133,9 @@ func (c *Cutter) repeatAcknowledgements(session *session, start publish.Start) {
 		if input == nil {
 			continue
 		}
-		for _, named := range input.ranges {
-			if named.isSaved && named.end() > start.FirstUnacknowledged[track] {
-				c.acknowledgeRange(named)
+		for _, saved := range input.saved {
+			if saved.first+uint64(saved.count) > start.FirstUnacknowledged[track] {
+				c.acknowledgeRange(saved.expand(input))
 			}
 		}
 	}
@@ -129,24 +151,23 @@ func (c *Cutter) discardFrame(discarded *frame) {
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.
 func (s *session) expire(now, heardAt time.Time) {
 	s.expiredAt = now
-	isExpired := func(named *frameRange) bool {
-		return named.isSaved && heardAt.Sub(named.changedAt) > acknowledgementLifetime || !named.isSaved && now.Sub(named.changedAt) > resendWindow
-	}
+	isExpired := func(named *frameRange) bool { return now.Sub(named.changedAt) > resendWindow }
 	maps.DeleteFunc(s.unsaved, func(_ slot, ranges []*frameRange) bool { return isExpired(ranges[0]) })
 	for _, input := range s.inputs {
 		if input == nil {
 			continue
 		}
+		input.saved.removeBefore(heardAt.Add(-acknowledgementLifetime))
 		input.ranges = slices.DeleteFunc(input.ranges, func(named *frameRange) bool {
 			if isExpired(named) {
 				named.release()
 			}
 			return isExpired(named)
 		})
-		for number, held := range input.held {
+		for held := range input.held.listFrames() {
 			isWaiting := held.format == nil || held.isDiscarded || held.isLate && held.Data == nil
 			if isWaiting && now.Sub(held.arrivedAt) > resendWindow {
-				input.releaseFrame(number)
+				input.releaseFrame(held.Number)
 			}
 		}
 	}

@@ -66,7 +66,7 @@ func (c *Cutter) addLateFrame(added *frame) error {
 
 // markLate makes late a frame of the backlog, unless no reader could find or decode it there.
 func (c *Cutter) markLate(late *frame) {
-	previous := late.input.held[late.Number-1]
+	previous := late.input.held.find(late.Number - 1)
 	if c.findCarrierTime(late.findCaptureTime()).Sub(late.findCaptureTime()) > maxLateFrameAge || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
 		c.discardFrame(late)
 	} else if late.isLate = true; late.Data != nil {

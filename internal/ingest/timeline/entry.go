@@ -39,7 +39,8 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 	if session.state == stateMapped {
 		state.IsMapped, state.Discontinuity, state.Offset, state.CaptureOffset = true, session.discontinuity, session.offset, session.captureOffset
 	}
-	var parts []*videoPart
+	parts, trackCount := make([]*videoPart, 0, media.MaxRenditions), next.layout.countTracks()+len(c.derivation.declared)
+	entry.Tracks, state.Parts = slices.Grow(entry.Tracks, trackCount), make([]media.PartFrames, 0, media.TrackCount)
 	for track, format := range next.layout {
 		if format == nil {
 			continue
@@ -172,7 +173,10 @@ func (i *input) takePending(count int, duration time.Duration, named *media.Part
 	for index, source := range frames {
 		named.DecodeTimes[index] = source.DecodeTime
 	}
-	i.pending, i.nextInPart = i.pending[count:], named.End()
+	if i.pending, i.nextInPart = i.pending[count:], named.End(); len(i.pending) < count {
+		// The next part's frames then take one allocation.
+		i.pending = append(make([]*frame, 0, count+2), i.pending...)
+	}
 	i.addPart(frames, duration)
 	return frames
 }
@@ -190,6 +194,7 @@ func (c *Cutter) cutAudio(audio *input, next *cut, trackEntry *media.TrackEntry,
 	for _, source := range frames {
 		audio.releaseFrame(source.Number)
 	}
+	recycleFrames(frames)
 	audio.addRange(&frameRange{slot: slot{media.TrackIndex, c.nextIndex}, first: named.First, count: count, hash: media.HashPayload(payload), changedAt: now})
 	return payload
 }
@@ -245,7 +250,7 @@ func (c *Cutter) countVideoFrames(video *input, next *cut) int {
 
 // checkStarved reports whether the host has recently announced frames whose data it could not deliver.
 func (i *input) checkStarved(now time.Time) bool {
-	if awaited := i.held[i.nextData]; awaited != nil && awaited.Data == nil && !awaited.isDiscarded && now.Sub(awaited.arrivedAt) > maxDataDelay {
+	if awaited := i.held.find(i.nextData); awaited != nil && awaited.Data == nil && !awaited.isDiscarded && now.Sub(awaited.arrivedAt) > maxDataDelay {
 		i.starvedAt = now
 	}
 	// Without this delay a track would be present for a moment whenever its host skips to a keyframe.

@@ -10,6 +10,15 @@ import (
 // layout has the format of each track of an entry, and nil for the other tracks.
 type layout [media.TrackCount]*format
 
+func (l *layout) countTracks() (count int) {
+	for _, format := range l {
+		if format != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // startCut returns the next entry of a session with an offset, without its end. The layout changes only at a discontinuity.
 // A frame with another format starts one, and so does a higher discontinuity number once no track continues with a lower one.
 func (c *Cutter) startCut() cut {

@@ -69,7 +69,7 @@ func (s *session) checkMemory(addedBytes int) error {
 	frameCount := 0
 	for _, input := range s.inputs {
 		if input != nil {
-			frameCount += len(input.held)
+			frameCount += input.held.count
 		}
 	}
 	if s.heldBytes+addedBytes > maxHeldBytes || frameCount > maxHeldFrames {

@@ -13,12 +13,12 @@ import (
 
 // videoPart is a video part that an entry names, until it is encoded. Every origin builds the same payload for it.
 type videoPart struct {
-	*frameRange
+	frameRange
 	named      media.PartFrames
 	trackEntry media.TrackEntry
 	// offset is that of the entry.
 	offset time.Duration
-	// frames has nil for each frame whose header has not arrived.
+	// frames has nil for each frame whose header has not arrived. It is nil once the frames are recycled.
 	frames []*frame
 	// isStreamed is true if the frames directly continue the previous part, so that chunks may have them.
 	isStreamed bool
@@ -32,11 +32,11 @@ type videoPart struct {
 // addVideoPart registers the part of the entry at index, which has count frames of the host.
 func (i *input) addVideoPart(index uint64, trackEntry media.TrackEntry, named media.PartFrames, count int, now time.Time) *videoPart {
 	part := &videoPart{
-		frameRange: &frameRange{input: i, slot: slot{i.track, index}, first: named.First, count: count, changedAt: now},
+		frameRange: frameRange{input: i, slot: slot{i.track, index}, first: named.First, count: count, changedAt: now},
 		named:      named, trackEntry: trackEntry, offset: i.session.offset,
 	}
 	if part.part = part; !named.IsRepeat {
-		i.addRange(part.frameRange)
+		i.addRange(&part.frameRange)
 	} else if named.Repeat == nil {
 		i.repeater.waitingParts = append(i.repeater.waitingParts, part)
 	}
@@ -60,14 +60,17 @@ func (c *Cutter) saveIfComplete(part *videoPart) {
 		if part.named.Repeat != nil {
 			c.appendSlot(part.slot.track, part.slot.index, encodeRepeat(part))
 		}
-	case slices.ContainsFunc(part.frames, func(source *frame) bool { return source == nil || source.Data == nil }):
+	case part.frames == nil, slices.ContainsFunc(part.frames, func(source *frame) bool { return source == nil || source.Data == nil }):
 	case part.named.Digest != 0 && (computeDigest(part.frames) != part.named.Digest || slices.ContainsFunc(part.frames, (*frame).isCorrupt)):
 		c.abandonPart(part) // The frames are not those that the entry names.
 	default:
 		payload := encodeVideo(part)
 		c.appendSlot(part.slot.track, part.slot.index, payload)
 		c.takePictures(part)
-		if part.release(); part.isInherited && c.options.IsSlotLost != nil {
+		if part.release(); !part.isInherited {
+			recycleFrames(part.frames)
+			part.frames = nil
+		} else if c.options.IsSlotLost != nil {
 			part.payload, c.session.refilledParts = payload, append(c.session.refilledParts, part)
 		}
 	}
@@ -81,7 +84,7 @@ func (c *Cutter) rescueLostParts() {
 			stored, _ := media.DecodeFrames(nil, part.payload) // encodeVideo has written it.
 			for index, source := range part.frames {
 				source.Data, source.Size, source.Checksum = bytes.Clone(stored[index].Data), len(stored[index].Data), 0
-				part.input.held[source.Number] = source
+				part.input.held.put(source)
 				session.heldBytes += source.Size
 			}
 			c.abandonPart(part)
@@ -136,7 +139,7 @@ func compareParts(a, b *videoPart) int {
 
 // abandonPart leaves the slot of part empty, and makes its frames late.
 func (c *Cutter) abandonPart(part *videoPart) {
-	part.input.ranges = slices.DeleteFunc(part.input.ranges, func(named *frameRange) bool { return named == part.frameRange })
+	part.input.removeRange(&part.frameRange)
 	delete(c.session.unsaved, part.slot)
 	for _, source := range part.frames {
 		if source != nil {

@@ -81,13 +81,14 @@ func (c *Cutter) AddBacklogFrame(header publish.Frame, config media.TrackConfig,
 
 // registerFrame joins header with data that arrived before it. It returns nil for a duplicate, and for a frame that an entry names.
 func (c *Cutter) registerFrame(input *input, header publish.Frame, format *format, now time.Time) (*frame, error) {
-	session, known := c.session, input.held[header.Number]
+	session, known := c.session, input.held.find(header.Number)
 	if err := session.checkHeader(header, known); err != nil {
 		return nil, err
 	}
 	// A capture time in the future is an error of the host's clock estimate.
 	header.CaptureOffset = min(header.CaptureOffset, now.Sub(media.GetSessionStart(session.id)).Truncate(time.Microsecond)-header.DecodeTime)
-	added := &frame{Frame: header, input: input, format: format, arrivedAt: now}
+	added := allocateFrame()
+	added.Frame, added.input, added.format, added.arrivedAt = header, input, format, now
 	if now.Sub(c.heardAt) > HoldDelay {
 		// A host that returns probably starts a show, whose entries take its backlog.
 		c.backlog.carrierDueAt = now.Add(HoldDelay)
@@ -107,7 +108,7 @@ func (c *Cutter) registerFrame(input *input, header publish.Frame, format *forma
 	default:
 		session.heldBytes += len(added.Data)
 	}
-	if input.held[header.Number] = added; named != nil {
+	if input.held.put(added); named != nil {
 		c.fillPart(named.part, added)
 		return nil, nil
 	}
@@ -118,7 +119,7 @@ func (c *Cutter) registerFrame(input *input, header publish.Frame, format *forma
 // or after its header. It takes ownership of data, and recycles it.
 func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) error {
 	input := c.session.getInput(track)
-	held := input.held[number]
+	held := input.held.find(number)
 	if held != nil && (held.Data != nil || held.isDiscarded) {
 		return nil
 	} else if err := c.session.checkData(track, number, data, held); err != nil {
@@ -128,8 +129,8 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 		if named := input.findRange(number); named != nil && named.part == nil {
 			return nil
 		}
-		held = &frame{input: input, arrivedAt: c.tickedAt}
-		input.held[number] = held
+		held = &frame{Frame: publish.Frame{Number: number}, input: input, arrivedAt: c.tickedAt}
+		input.held.put(held)
 	}
 	held.Data = data
 	c.session.heldBytes += len(data)

@@ -100,17 +100,17 @@ func (h *ReplacedHost) AddVideoData(track media.Track, number uint64, data []byt
 
 func (h *ReplacedHost) addCompleteFrame(added *frame) error {
 	c, input := h.cutter, added.input
-	switch named, known := input.findRange(added.Number), input.held[added.Number]; {
+	switch named, known := input.findRange(added.Number), input.held.find(added.Number); {
 	case named != nil && named.isSaved:
 		c.acknowledgeRange(named)
 	case known != nil && known.isDiscarded:
 		c.discardFrame(known)
 	case named == nil && known == nil:
-		input.held[added.Number] = added
+		input.held.put(added)
 		input.session.heldBytes += len(added.Data)
 		err := c.addLateFrame(added)
 		// Only the next picture depends on a discarded one.
-		if previous := input.held[input.latest.Number]; previous != nil && previous != added && previous.isDiscarded {
+		if previous := input.held.find(input.latest.Number); previous != nil && previous != added && previous.isDiscarded {
 			input.releaseFrame(previous.Number)
 		}
 		input.latest.Number = added.Number

@@ -46,7 +46,7 @@ func (s *session) findFrameState(track media.Track, number uint64) FrameState {
 	if s == nil || s.inputs[track] == nil {
 		return FramesMissing
 	}
-	named, held := s.inputs[track].findRange(number), s.inputs[track].held[number]
+	named, held := s.inputs[track].findRange(number), s.inputs[track].held.find(number)
 	switch {
 	case named != nil && named.isSaved, s.isRestored && held != nil && held.isDiscarded:
 		return FramesSettled
@@ -87,7 +87,7 @@ func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 			// The Cutter recycles the data of its frames.
 			Data: bytes.Clone(source.Data),
 		}}
-		input.held[added.Number] = added
+		input.held.put(added)
 		restored.heldBytes += added.Size
 		c.markLate(added)
 	}

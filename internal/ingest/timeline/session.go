@@ -105,17 +105,19 @@ type input struct {
 	nextStreamed uint64
 	// nextData is the number after the newest frame whose data has arrived.
 	nextData uint64
-	// held has the frames that are not yet encoded, by number.
-	held map[uint64]*frame
 	// pending is the frames after the end of the timeline.
 	pending []*frame
-	// ranges is the frames that entries name, in the order of their numbers.
-	ranges []*frameRange
+	// ranges is the unsaved frames that entries name, in the order of their numbers, and saved the others. All end by namedEnd.
+	ranges   []*frameRange
+	saved    savedRanges
+	namedEnd uint64
 
 	starvedAt   time.Time
 	repeater    repeater
 	lateLimiter bitrateLimiter
 	trackMeter
+	// held has the frames that are not yet encoded.
+	held frameTable
 }
 
 func newSession(id uint64, now time.Time) *session {
@@ -135,7 +137,7 @@ func (s *session) listInputs() iter.Seq[*input] {
 
 func (s *session) getInput(track media.Track) *input {
 	if s.inputs[track] == nil {
-		s.inputs[track] = &input{session: s, track: track, held: map[uint64]*frame{}}
+		s.inputs[track] = &input{session: s, track: track}
 	}
 	return s.inputs[track]
 }
@@ -184,9 +186,8 @@ func (s *session) measureFrame(added *frame, now time.Time) {
 
 // releaseFrame forgets the held frame with number, if there is one.
 func (i *input) releaseFrame(number uint64) {
-	if released := i.held[number]; released != nil {
+	if released := i.held.remove(number); released != nil {
 		released.releaseData()
-		delete(i.held, number)
 	}
 }
 

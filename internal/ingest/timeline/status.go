@@ -92,7 +92,7 @@ func (c *Cutter) HasBacklog(end, now time.Time) bool {
 		if input.hasSkippedFrames() {
 			return true
 		}
-		for _, held := range input.held {
+		for held := range input.held.listFrames() {
 			if held.Data == nil && !held.isDiscarded && now.Sub(held.findCaptureTime()) > HoldDelay {
 				return true
 			}
@@ -106,7 +106,7 @@ func (i *input) hasSkippedFrames() bool {
 	for number := i.session.firstUnacknowledged[i.track]; number < i.nextHeader; number++ {
 		if named := i.findRange(number); named != nil {
 			number = named.end() - 1
-		} else if i.held[number] == nil {
+		} else if i.held.find(number) == nil {
 			return true
 		}
 	}

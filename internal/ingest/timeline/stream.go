@@ -114,7 +114,7 @@ func (c *Cutter) queueVideoChunks(video *input) {
 // findStreamedPicture returns the next frame to stream, which may lack its data, or nil, and the lowest index of its part.
 // A cut needs only headers, so an entry often names a frame before its data arrives.
 func (c *Cutter) findStreamedPicture(video *input) (next *frame, partIndex uint64) {
-	if named := video.held[video.nextStreamed]; named != nil && named.part != nil && named.part.isStreamed && c.canStream(video) &&
+	if named := video.held.find(video.nextStreamed); named != nil && named.part != nil && named.part.isStreamed && c.canStream(video) &&
 		named.part.slot.index > c.discontinuityIndex && c.wasPresent(video.track) {
 		return named, named.part.slot.index
 	} else if index := c.findUnstreamed(video); index >= 0 {
@@ -126,7 +126,7 @@ func (c *Cutter) findStreamedPicture(video *input) (next *frame, partIndex uint6
 // predictInterval returns the time from picture to the next one.
 func (i *input) predictInterval(picture *frame) time.Duration {
 	interval := i.frameInterval
-	if next := i.held[picture.Number+1]; next != nil && next.format != nil {
+	if next := i.held.find(picture.Number + 1); next != nil && next.format != nil {
 		interval = next.DecodeTime - picture.DecodeTime
 	} else if i.regularCount < minRegularCount && i.regularInterval > 0 {
 		// One dropped or delayed picture says nothing about the next.

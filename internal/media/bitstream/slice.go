@@ -1,6 +1,7 @@
 package bitstream
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -45,7 +46,12 @@ type headerReader struct {
 }
 
 func newHeaderReader(unit []byte) headerReader {
-	return headerReader{payload: h264.EmulationPreventionRemove(unit[1:min(len(unit), maxHeaderBytes)])}
+	payload := unit[1:min(len(unit), maxHeaderBytes)]
+	// Few headers have an emulation prevention byte, and its removal allocates.
+	if bytes.Contains(payload, []byte{0, 0, 3}) {
+		payload = h264.EmulationPreventionRemove(payload)
+	}
+	return headerReader{payload: payload}
 }
 
 func (r *headerReader) readGolomb(name string, limit uint32) uint32 {

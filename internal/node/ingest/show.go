@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
@@ -18,6 +19,7 @@ type show struct {
 	origin  *replica.Origin
 	term    publish.Term
 	cutter  *timeline.Cutter
+	record  cluster.RecordView
 	worker  *originWorker
 	batch   batchState
 	// host is the control lane of the current session, or nil.
@@ -62,7 +64,8 @@ func newShow(worker *originWorker, log *inheritedLog, recordRefreshed <-chan str
 	service := worker.channel.service
 	now, origin, tail, nextIndex := service.env.Transport.Now(), log.Origin, log.tail, log.nextIndex
 	s := &show{
-		service: service, origin: origin, worker: worker, term: publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
+		service: service, origin: origin, worker: worker, record: service.env.Directory.ViewRecord(origin.Channel()),
+		term:        publish.Term{Generation: media.GenerationOf(nextIndex), Epoch: origin.Epoch()},
 		hostHeardAt: now, neededAt: now, recordRefreshed: recordRefreshed, closed: make(chan struct{}), replacedLanes: map[*connection]*replacedLane{},
 		stateTracker: replayTail(service.outbox, origin.Channel(), tail), firstIndex: nextIndex, startedAt: time.Now(), events: newEventLog(),
 	}
@@ -103,7 +106,7 @@ func (s *show) setLastSaved(entry *media.IndexEntry) {
 
 // hasEarlierShowEnded reports whether session certainly continues no show of an earlier generation.
 func (s *show) hasEarlierShowEnded(session uint64) bool {
-	record := s.service.env.Directory.GetChannelRecord(s.origin.Channel())
+	record := s.record.GetRecord()
 	_, hasNotification := s.service.outbox.FindLatest(s.origin.Channel())
 	return session != record.PreviousSession && (len(record.EarlierSets) == 0 || hasNotification && s.findState() == StateEnded)
 }
@@ -114,7 +117,7 @@ func getCutTime(entry *media.IndexEntry) time.Time {
 
 // getAccessVersion never falls below that of the saved entries, which an origin with an old record inherits.
 func (s *show) getAccessVersion() uint64 {
-	version := s.service.env.Directory.GetChannelRecord(s.origin.Channel()).AccessVersion
+	version := s.record.GetRecord().AccessVersion
 	if s.lastSaved != nil && media.GenerationOf(s.lastSaved.Index) == s.term.Generation {
 		return max(version, s.lastSaved.AccessVersion)
 	}
@@ -212,7 +215,7 @@ func (s *show) isRecordRefreshed() bool {
 
 // applyEnd ends the show if an operator has, also if the channel has been reopened since.
 func (s *show) applyEnd(now time.Time) {
-	if record, _ := s.service.env.Directory.FindChannel(s.origin.Channel()); s.cutter.IsLive() && hasEndedSince(record, time.UnixMicro(int64(s.cutter.Session())), now) {
+	if record, _ := s.record.FindChannel(); s.cutter.IsLive() && hasEndedSince(record, time.UnixMicro(int64(s.cutter.Session())), now) {
 		s.cutter.Finish(true, now)
 	}
 }

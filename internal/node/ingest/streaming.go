@@ -22,7 +22,7 @@ func (s *show) ListStreamedTracks() media.TrackSet { return s.origin.ListStreame
 
 // isImmediate reports whether viewers may get frames before they are saved.
 func (s *show) isImmediate() bool {
-	record, found := s.service.env.Directory.FindChannel(s.origin.Channel())
+	record, found := s.record.FindChannel()
 	return found && record.GetRelease() == cluster.ReleaseImmediate && s.host != nil && !s.host.start.IsOnNode
 }
 

@@ -24,6 +24,8 @@ const (
 	minLadderLifetime = 5 * time.Second
 )
 
+var reasonLowBitrate = fmt.Sprintf("the host's lowest rendition has at most %d kbit/s", transcoding.MinAutoBitrate/1000)
+
 // transcodingStage is the state of a show's one transcoder. Its times are on the monotonic clock.
 type transcodingStage struct {
 	demand transcoding.DemandMeter
@@ -60,7 +62,7 @@ func (s *show) planTranscoder(mode cluster.TranscodeMode) (ladder transcoding.La
 	case !hasSource:
 		return ladder, "the host sends no video"
 	case isLowEnough && !isRunning:
-		return ladder, fmt.Sprintf("the host's lowest rendition has at most %d kbit/s", transcoding.MinAutoBitrate/1000)
+		return ladder, reasonLowBitrate
 	case mode == cluster.TranscodeAuto && !stage.demand.NeedsTranscoder(isRunning) && (stage.demand.GetAudience().Viewers == 0 || !s.service.ratesByPopularity()):
 		return ladder, "no viewer needs a lower rendition"
 	}
@@ -72,7 +74,7 @@ func (s *show) planTranscoder(mode cluster.TranscodeMode) (ladder transcoding.La
 
 // superviseTranscoder starts, replaces or stops the show's transcoder.
 func (s *show) superviseTranscoder() {
-	stage, now, record := &s.transcoding, time.Now(), s.service.env.Directory.GetChannelRecord(s.origin.Channel())
+	stage, now, record := &s.transcoding, time.Now(), s.record.GetRecord()
 	stage.demand.Advance(now)
 	mode := record.GetTranscodeMode()
 	ladder, reason := s.planTranscoder(mode)
@@ -175,7 +177,7 @@ func (s *show) stopTranscoder() {
 }
 
 func (s *show) describeTranscoding() *transcoding.Status {
-	record, status := s.service.env.Directory.GetChannelRecord(s.origin.Channel()), s.transcoding.status
+	record, status := s.record.GetRecord(), s.transcoding.status
 	status.Mode, status.UnderservedViewers = record.GetTranscodeMode(), s.transcoding.demand.GetAudience().Underserved
 	switch job := s.transcoding.job; {
 	case status.State == "":
