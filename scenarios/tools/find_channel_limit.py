@@ -49,6 +49,7 @@ def summarize_report(report: dict) -> str:
     return (
         f"{verdict}, p50 {report['delay_ms']['p50']} ms, {report['out_of_budget_share']:.2%} out of budget, "
         f"{sum(report['violations'].values())} violations, cores " + ", ".join(f"{role} {count:.2f}" for role, count in cores.items())
+        + "".join(f"; {reason}" for reason in report["failures"] + report["invalid_reasons"])
     )
 
 
