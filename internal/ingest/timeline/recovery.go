@@ -33,7 +33,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 	for _, record := range tail {
 		entry := &record.Entry
 		if c.updateShowStart(entry); c.last != nil {
-			c.excludeDowntime(findWriteTime(entry).Sub(findWriteTime(c.last)))
+			c.excludeDowntimeBefore(findWriteTime(entry))
 		}
 		c.last, c.lastSaved = entry, entry
 		if limit, allowsChunks := entry.FindChunkLimit(); allowsChunks {
@@ -50,7 +50,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		}
 		c.recoverEntry(record, state, counts, now)
 	}
-	c.excludeDowntime(now.Sub(findWriteTime(c.last)))
+	c.excludeDowntimeBefore(now)
 	if c.layout == (layout{}) {
 		// Retention or an incomplete repair has left no segment start, so the track formats are unknown. The host starts a new show.
 		last := *c.last

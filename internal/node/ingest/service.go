@@ -73,6 +73,8 @@ type Service struct {
 	// unfinishedShows has plan.ShowInterrupted or plan.ShowRunning for each replicated channel whose show has not ended.
 	unfinishedShows atomic.Pointer[map[string]string]
 
+	ticks tickMonitor
+
 	mutex         sync.Mutex // guards channels, their referenceCount and originWorkers
 	channels      map[string]*channel
 	originWorkers map[*originWorker]struct{}
@@ -168,7 +170,10 @@ func (s *Service) Run(ctx context.Context) error {
 	workers.Go(func() { s.repair.run(ctx) })
 	workers.Go(func() { periodic.Run(ctx, archiveExpiryInterval, s.archive.removeExpiredFiles) })
 	workers.Go(func() { newShowMonitor(s).run(ctx) })
-	periodic.Run(ctx, tickInterval, s.requestTicks)
+	periodic.Run(ctx, tickInterval, func() {
+		s.ticks.observeTick(time.Now())
+		s.requestTicks()
+	})
 	return nil
 }
 

@@ -182,9 +182,11 @@ func (s *Service) findStateWithoutOrigin(channel string, log replica.LogStatus) 
 	}
 	now := s.env.Transport.Now()
 	silence := now.Sub(last.capturedAt)
-	// No host could return during the outage that closed the generation. Each restart closes it again, which does not undo a reported end.
-	if isEndReported := hasLatest && getNotifiedState(latest) == StateEnded && (log.Last == nil || latest.PartIndex >= log.Last.Index); log.IsClosed && !last.capturedAt.IsZero() && !isEndReported {
-		silence = min(silence, log.SealAge)
+	// No host could return during the outage that closed the generation, or while this node lacked CPU time. Neither undoes a reported end.
+	if isEndReported := hasLatest && getNotifiedState(latest) == StateEnded && (log.Last == nil || latest.PartIndex >= log.Last.Index); !last.capturedAt.IsZero() && !isEndReported {
+		if silence = min(silence, s.ticks.measureTimelyDuration(time.Now())); log.IsClosed {
+			silence = min(silence, log.SealAge)
+		}
 	}
 	if !hasEndedSince(record, last.getStartTime(), now) && silence < s.env.Config.ReconnectWindow {
 		return StateReconnecting
