@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 )
@@ -79,6 +80,24 @@ func isStranded(set *cluster.ReplicaSet, members *cluster.Members) bool {
 func mergeWithdrawals(channel, newer *cluster.Channel) {
 	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
 	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
+}
+
+// mergeEnd gives channel the end in newer. It reopens no channel.
+func mergeEnd(channel, newer *cluster.Channel) {
+	if channel.Ended = channel.Ended || newer.Ended; newer.EndedAt.After(channel.EndedAt) {
+		channel.EndedAt = newer.EndedAt
+	}
+}
+
+// closeDeletedChannel makes channel, which newer shows to be deleted, accept no host and no viewer without a token.
+// It does not stay deleted, because a restore is the only way to get the recordings back after a mistaken deletion.
+func closeDeletedChannel(channel, newer *cluster.Channel, now time.Time) {
+	end := cluster.Channel{Ended: true, EndedAt: now.UTC()}
+	if newer.LastDeletion != nil {
+		end.EndedAt = newer.LastDeletion.Time
+	}
+	mergeEnd(channel, &end)
+	channel.Private, channel.StreamKeySuspended = true, channel.StreamKeyHash != ""
 }
 
 // raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen, because

@@ -107,7 +107,10 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 			}
 		}
 		if latest := copies[len(copies)-1]; latest.Deleted || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
+			closeDeletedChannel(&channel, latest.Channel, in.now)
 			result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
+		} else {
+			mergeEnd(&channel, latest.Channel)
 		}
 		mergeReplicaSets(&channel, copies, members)
 		raiseReplicaVersions(&channel, result.GenerationFloor)

@@ -73,6 +73,9 @@ func TestRestoreRaisesTheIDAndTheFloorWithAnEarlierClock(t *testing.T) {
 	require.ErrorContains(t, err, "generation floor")
 }
 
+// computeVersionStep returns by how much the first restore of a cluster raises each replica version.
+func computeVersionStep(result *Result) uint64 { return uint64(result.GenerationFloor) * (1<<31 + 1) }
+
 func TestRestoredSetSupersedesThoseOfSurvivingDisks(t *testing.T) {
 	for name, later := range map[string]cluster.Channel{
 		"deleted":            {Deleted: true, ReplicaSet: cluster.ReplicaSet{Generation: 5, ReplicaVersion: 2}},
@@ -84,7 +87,7 @@ func TestRestoredSetSupersedesThoseOfSurvivingDisks(t *testing.T) {
 		in.survivors = []cluster.Update{{Revision: 9, Membership: in.backup.Membership, Channels: []*cluster.Channel{&later}}}
 		state, result, err := buildPlan(in)
 		require.NoError(t, err)
-		require.Greater(t, state.Channels[0].ReplicaVersion, later.ReplicaVersion+uint64(result.GenerationFloor), name)
+		require.Equal(t, computeVersionStep(result)+later.ReplicaVersion, state.Channels[0].ReplicaVersion, name)
 	}
 }
 

@@ -36,7 +36,8 @@ func (r *Result) FormatReport() string {
 	report.WriteString("\n")
 	writeList("Channels", r.Channels, "")
 	writeList("Suspended stream keys", r.SuspendedChannels, "Hosts are refused until POST /v1/channels/ID/stream-key sets a key.")
-	writeList("Channels that were deleted after the backup, and exist again", r.UndeletedChannels, "Their recordings are readable again, as far as the disks still have the parts. Delete them again if that is not intended.")
+	writeList("Channels that were deleted after the backup, and exist again, ended and private", r.UndeletedChannels,
+		"The API reads their recordings again, as far as the disks still have the parts. Delete them again, or reopen them with PATCH /v1/channels/ID.")
 	writeList("Channels that were created after the backup, and are dropped", r.DroppedChannels, "To keep them, restore from a regional node's directory.v1.json.gz.")
 	writeList("Nodes at new addresses", r.MovedNodes, "")
 	writeList("Nodes that only members.json has, now members", r.AddedNodes, "")
@@ -49,17 +50,17 @@ func (r *Result) FormatReport() string {
 		report.WriteString("- Replacements and revocations of stream keys: a key that is not suspended publishes again.\n")
 	}
 	if r.HasNewerDirectory {
-		report.WriteString("- Revocations of subjects and changes to private, if they are later than the regional nodes' directories. Those in them are kept.\n")
+		report.WriteString("- Ends, deletions, revocations of subjects and changes to private, if they are later than the regional nodes' directories. Those in them are kept.\n")
 	} else {
-		report.WriteString("- Revocations of subjects and changes to private: those viewers have access again. Replacing playback-key voids all tokens.\n")
+		report.WriteString("- Revocations of subjects and changes to private: those viewers have access again. Replacing playback-key voids all tokens.\n" +
+			"- Ends and deletions of channels.\n")
 	}
-	report.WriteString("- Ends and deletions of channels.\n" +
-		"- Drains and removals of nodes: a node that members.json lists is a member again.\n" +
+	report.WriteString("- Drains and removals of nodes: a node that members.json lists is a member again.\n" +
 		"- Changes to the webhook, its secret and placement.\n" +
 		"- Rotations of api-token, playback-key and ca.pem, if the state directory is from a backup too.\n")
 	if !r.HasRegionalDirectory {
 		report.WriteString("\nIf a regional node's disk has survived, run this again with --again and --regional-directory before you\n" +
-			"start the nodes. That keeps later withdrawals of access, and the recordings of later generations.\n")
+			"start the nodes. That keeps later ends and withdrawals of access, and the recordings of later generations.\n")
 	}
 
 	fmt.Fprintf(&report, "\nNext, start the nodes. On real machines, first copy members.json to every node,\nand each of these to the data_dir of its member, as %s:\n", registry.RestoredLogName)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +20,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // Each log in testdata was written by the leader of a running cluster of that release. The channel "show" has
@@ -108,7 +108,7 @@ func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 			for _, expected := range backup.Channels {
 				expected.StreamKeySuspended = slices.Contains(result.SuspendedChannels, expected.ID)
 				if !expected.Deleted {
-					expected.ReplicaVersion = raiseVersion(expected.ReplicaVersion, result.GenerationFloor)
+					expected.ReplicaVersion += computeVersionStep(result)
 				}
 				require.Equal(t, *expected, state.GetChannelRecord(expected.ID))
 			}
@@ -222,8 +222,8 @@ func TestRegionalDirectoryIsABackupAndLocatesLaterRecordings(t *testing.T) {
 
 	result, state := runRestore(t, options)
 	restored := state.GetChannelRecord("show")
-	show.ReplicaVersion = raiseVersion(show.ReplicaVersion, result.GenerationFloor)
-	show.EarlierSets[0].ReplicaVersion = raiseVersion(show.EarlierSets[0].ReplicaVersion, result.GenerationFloor)
+	show.ReplicaVersion += computeVersionStep(result)
+	show.EarlierSets[0].ReplicaVersion += computeVersionStep(result)
 	require.Equal(t, show.ReplicaSet, restored.ReplicaSet)
 	require.Equal(t, show.EarlierSets, restored.EarlierSets)
 	require.True(t, restored.Private)
@@ -275,15 +275,31 @@ func TestStateDirectoryWithARevokedSecretIsRefused(t *testing.T) {
 	require.Equal(t, fingerprints, cluster.ListRevokedSecrets(state.FindSetting(cluster.RevokedSecretsSettingKey).Value))
 }
 
-func TestRestoreKeepsADeletionThatARegionalDirectoryHas(t *testing.T) {
-	knownbug.ExpectFailure(t, "SEC-16", func(t *testing.T) {
+func TestRestoreOpensNoChannelThatARegionalDirectoryHasClosed(t *testing.T) {
+	closedAt := backupTime.Add(time.Hour)
+	for name, closeChannel := range map[string]func(*cluster.Channel){
+		"ended": func(channel *cluster.Channel) { channel.Ended, channel.EndedAt = true, closedAt },
+		"deleted": func(channel *cluster.Channel) {
+			channel.Deleted, channel.LastDeletion = true, &cluster.Deletion{Generation: channel.Generation, Time: closedAt}
+		},
+		"created again": func(channel *cluster.Channel) {
+			channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: closedAt}
+			channel.ReplicaSet, channel.EarlierSets = cluster.ReplicaSet{Generation: channel.Generation + 1}, nil
+		},
+	} {
 		options, newer := newOptions(t, latestBackup), newDirectory(decodeLogFile(t, latestBackup))
-		deleted := newer.GetChannelRecord("show")
-		deleted.Revision, deleted.Deleted = newer.Revision()+1, true
-		newer.Apply(cluster.Update{Revision: deleted.Revision, Channels: []*cluster.Channel{&deleted}})
+		closed := newer.GetChannelRecord("show")
+		closeChannel(&closed)
+		closed.Revision, options.KeepStreamKeys = newer.Revision()+1, true
+		newer.Apply(cluster.Update{Revision: closed.Revision, Channels: []*cluster.Channel{&closed}})
 		path := filepath.Join(provision.GetDataDirectory(options.StateDirectory, "r2-regional-0"), directory.FileName)
 		require.NoError(t, statefile.Write(path, newer.ChangesSince(0)))
-		result, _ := runRestore(t, options)
-		require.NotContains(t, result.Channels, "show")
-	})
+		_, state := runRestore(t, options)
+		restored := state.GetChannelRecord("show")
+		require.True(t, restored.Ended, name)
+		require.Equal(t, closedAt, restored.EndedAt, name)
+		require.Equal(t, name != "ended", restored.Private, name)
+		require.Equal(t, name != "ended", restored.StreamKeySuspended, name)
+		require.False(t, state.GetChannelRecord("keyless").Ended, name)
+	}
 }
