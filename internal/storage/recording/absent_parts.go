@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
@@ -54,6 +56,11 @@ func ParsePartSet(text string) (set PartSet, _ error) {
 	return set, nil
 }
 
+func (s PartSet) contains(key media.PartKey) bool {
+	_, found := slices.BinarySearchFunc(s, key, partSpan.compareKey)
+	return found
+}
+
 func (s PartSet) String() string {
 	items := make([]string, len(s))
 	for position, span := range s {
@@ -79,7 +86,7 @@ func NewRepeatableStore(store Store, excluded PartSet) *RepeatableStore {
 // ReadPart implements Store.
 func (s *RepeatableStore) ReadPart(ctx context.Context, key media.PartKey) (payload []byte, err error) {
 	err = replica.ErrAbsent
-	if _, isExcluded := slices.BinarySearchFunc(s.excluded, key, partSpan.compareKey); !isExcluded {
+	if !s.excluded.contains(key) {
 		payload, err = s.Store.ReadPart(ctx, key)
 	}
 	s.mutex.Lock()
@@ -91,6 +98,27 @@ func (s *RepeatableStore) ReadPart(ctx context.Context, key media.PartKey) (payl
 		return nil, replica.ErrAbsent
 	}
 	return payload, err
+}
+
+// ScanIndex implements Store. It removes the excluded audio parts, which are in their records.
+func (s *RepeatableStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		for record, err := range s.Store.ScanIndex(ctx, channel, from, to) {
+			if err == nil && s.excluded.contains(media.PartKey{Track: media.TrackAudio, Index: record.Entry.Index}) {
+				record = &media.IndexRecord{Entry: record.Entry, OriginState: record.OriginState}
+			}
+			if !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+// HasAbsentParts reports whether ReadPart has reported any part as absent.
+func (s *RepeatableStore) HasAbsentParts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.absentKeys) > 0
 }
 
 // ListAbsentParts returns the parts that ReadPart has reported as absent.

@@ -47,6 +47,20 @@ func TestAbsentPartsRepeatAnExportAfterTheyAreSaved(t *testing.T) {
 	}
 }
 
+func TestExcludedAudioPartsAreAGap(t *testing.T) {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	finishSession(store.cutGeneration(0, publish.Start{}, 0, 6*time.Second), true, showStart.Add(6*time.Second))
+	first, last := &store.records[10].Entry, &store.records[14].Entry
+	export, err := Plan(t.Context(), NewRepeatableStore(store, PartSet{{media.TrackAudio, first.Index, last.Index}}), Range{Channel: "ch0", Rendition: media.TrackVideo0})
+	require.NoError(t, err)
+	manifest, err := export.Write(t.Context(), new(bytes.Buffer))
+	require.NoError(t, err)
+	require.Len(t, manifest.Gaps, 1)
+	require.Equal(t, []string{"audio not_saved"}, listGapTracks(manifest, manifest.Gaps[0].From))
+	require.WithinDuration(t, first.CaptureTime, manifest.Gaps[0].From, 50*time.Millisecond)
+	require.WithinDuration(t, getEndTime(last), manifest.Gaps[0].To, 50*time.Millisecond)
+}
+
 func TestParsePartSet(t *testing.T) {
 	for _, text := range []string{"", "audio.9-9,v0.1-5,v0.7-18446744073709551615"} {
 		set, err := ParsePartSet(text)

@@ -29,10 +29,11 @@ type (
 
 // The causes of a Gap.
 const (
-	CauseHostOutage = mp4file.CauseHostOutage
-	CauseNotSaved   = mp4file.CauseNotSaved
-	CauseNoKeyframe = mp4file.CauseNoKeyframe
-	CauseOffAir     = mp4file.CauseOffAir
+	CauseHostOutage    = mp4file.CauseHostOutage
+	CauseNotSaved      = mp4file.CauseNotSaved
+	CauseNoKeyframe    = mp4file.CauseNoKeyframe
+	CauseOffAir        = mp4file.CauseOffAir
+	CauseNotTranscoded = mp4file.CauseNotTranscoded
 )
 
 // ErrEmpty reports a range without saved media.

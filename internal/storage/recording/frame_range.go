@@ -70,6 +70,12 @@ func (r *Run) getCaptureTime(decodeTime time.Duration) time.Time {
 	return media.GetSessionStart(r.Session).Add(decodeTime + r.CaptureOffset)
 }
 
+// isDerived reports whether a transcoder has made the frames. A backlog record has only the host's.
+func (r *Run) isDerived() bool {
+	trackEntry, _ := r.Record.Entry.FindTrack(r.Track)
+	return trackEntry.IsDerived && !r.IsBacklog
+}
+
 // GetStartTime returns the capture time of the first frame.
 func (r *Run) GetStartTime() time.Time { return r.getCaptureTime(r.FirstDecodeTime) }
 
@@ -88,7 +94,9 @@ func (r *Run) GetSlot(channel string) media.PartKey {
 func (r *Run) Read(ctx context.Context, store source.PartReader, channel string, config media.TrackConfig) (frames []media.SourceFrame, run *source.Run, err error) {
 	entry, key := &r.Record.Entry, r.GetSlot(channel)
 	run = &source.Run{Session: r.Session, Config: config, Entry: entry, IsBacklog: r.IsBacklog, IsLegacy: r.state == nil}
-	if key.Track == media.TrackIndex {
+	if key.Track == media.TrackIndex && len(r.Record.Audio) == 0 {
+		return nil, run, nil
+	} else if key.Track == media.TrackIndex {
 		run.Part = source.Part{Payload: r.Record.Audio, IsSaved: true}
 	} else if run.Part, err = source.ReadPart(ctx, store, key); err != nil || run.Part.Payload == nil {
 		return nil, run, err

@@ -23,6 +23,11 @@ func publishSession(t *testing.T, cutter *timeline.Cutter, start time.Time, leng
 
 // publishBacklog is publishSession for the frames that isSent selects, of which none arrives before start + delay.
 func publishBacklog(t *testing.T, cutter *timeline.Cutter, start time.Time, length, delay time.Duration, isSent func(publish.Frame) bool) {
+	publishFrames(t, cutter, start, length, delay, isSent, true)
+}
+
+// publishFrames is publishBacklog for a host that numbers the frames that it does not send only if isLost.
+func publishFrames(t *testing.T, cutter *timeline.Cutter, start time.Time, length, delay time.Duration, isSent func(publish.Frame) bool, isLost bool) {
 	source, err := synthetic.NewSource(synthetic.Options{Channel: "ch0", VideoBitrates: []int{50_000}, AudioBitrate: 32_000, StartTime: start})
 	require.NoError(t, err)
 	cutter.Start(publish.Start{Session: uint64(start.UnixMicro())}, start.Add(delay))
@@ -33,7 +38,11 @@ func publishBacklog(t *testing.T, cutter *timeline.Cutter, start time.Time, leng
 	for source.NextTime() < length {
 		decodeTime, frame := source.NextTime(), source.Next()
 		header := publish.Frame{Track: frame.Track, Keyframe: frame.Keyframe, Number: numbers[frame.Track], DecodeTime: decodeTime, Size: len(frame.Data), Data: frame.Data}
-		if numbers[frame.Track]++; !isSent(header) {
+		isOmitted := !isSent(header)
+		if !isOmitted || isLost {
+			numbers[frame.Track]++
+		}
+		if isOmitted {
 			continue
 		} else if frame.Track.IsVideo() {
 			header.Data = nil

@@ -36,6 +36,12 @@ type trackSummary struct {
 	startKey      *frameKey
 	// lastRun has the last frames that start before Range.To, and followingRun the first ones after them.
 	lastRun, followingRun *Run
+	// earliestRun has the first frames from scanFrom on. If those follow Range.From, precedingRun has the last ones before them, or is nil.
+	earliestRun, precedingRun *Run
+	// latestRun has the last frames of the scan.
+	latestRun *Run
+	// hasHostFrames is true if the scan has frames that are not derived.
+	hasHostFrames bool
 }
 
 func (t *trackSummary) addRecord(record *media.IndexRecord) error {
@@ -48,6 +54,7 @@ func (t *trackSummary) addRecord(record *media.IndexRecord) error {
 	}
 	runs, err := ListRuns(record)
 	t.addBoundaryRuns(runs)
+	t.hasHostFrames = t.hasHostFrames || slices.ContainsFunc(runs, func(run Run) bool { return run.Track == t.config.Track && !run.isDerived() })
 	for _, named := range summary.selectRanges(runs, t.config.Track) {
 		minKey := &t.minKeys[len(t.minKeys)-1]
 		*minKey, summary.lastIndex = slices.MinFunc([]frameKey{*minKey, named.key}, compareKeys), entry.Index
@@ -67,6 +74,9 @@ func (t *trackSummary) addRecord(record *media.IndexRecord) error {
 func (t *trackSummary) prepare(ctx context.Context) error {
 	for block := len(t.minKeys) - 2; block >= 0; block-- {
 		t.minKeys[block] = slices.MinFunc(t.minKeys[block:block+2], compareKeys)
+	}
+	if err := t.findPrecedingRun(ctx); err != nil {
+		return err
 	}
 	if err := t.findStartKeyframe(ctx); err != nil {
 		return err
@@ -195,8 +205,11 @@ func (t *trackSummary) mergeFrames(ctx context.Context) iter.Seq2[*source.Frame,
 				if missing != nil && !yield(missing, nil) {
 					return
 				}
-				isFirst := next.session == 0
-				if missing, lastDecodeTime, next = nil, nil, loaded.key; !isFirst {
+				isFirst := next.session == 0 && t.precedingRun == nil
+				if preceding := t.precedingRun; next.session == 0 && preceding != nil && preceding.Session == loaded.Session {
+					next = loaded.key
+					next.number = min(next.number, preceding.First+uint64(preceding.Count))
+				} else if missing, lastDecodeTime, next = nil, nil, loaded.key; !isFirst {
 					next.number = 0
 				}
 			}

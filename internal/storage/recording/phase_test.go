@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -49,5 +51,22 @@ func TestLateFramesHaveTheHostsPhaseOfTheirCapture(t *testing.T) {
 		require.Equal(t, 0, findPhase(index, session, time.Second), "from before the derived frames")
 		require.Equal(t, 2, findPhase(index, session, 7*time.Second), "from after them")
 		require.Equal(t, 2, findPhase(index, session+1, time.Second), "of a successor")
+	}
+}
+
+func TestTimeBeforeADerivedRenditionIsNoOutageOfTheHost(t *testing.T) {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
+	require.NoError(t, err)
+	publishFrames(t, cutter, showStart, 8*time.Second, 0, func(frame publish.Frame) bool {
+		return frame.Track == media.TrackAudio || frame.DecodeTime >= 4*time.Second
+	}, false)
+	for _, expected := range []string{"v0 host_outage", "v0 not_transcoded"} {
+		manifest, err := store.exportManifest(time.Time{}, time.Time{})
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, listGapTracks(manifest, showStart.Add(2*time.Second)))
+		for _, record := range store.records {
+			record.Entry.Tracks[1].IsDerived = true
+		}
 	}
 }

@@ -1,7 +1,9 @@
 package recording
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -42,17 +44,64 @@ func (s *indexSummary) scanFirst(ctx context.Context) iter.Seq2[*media.IndexReco
 	}
 }
 
-// addBoundaryRuns updates lastRun and followingRun. Runs overlap where a host has resent frames.
-func (t *trackSummary) addBoundaryRuns(runs []Run) {
-	getFirstKey := func(run *Run) frameKey { return frameKey{session: run.Session, number: run.First} }
+func getFirstKey(run *Run) frameKey { return frameKey{session: run.Session, number: run.First} }
+
+// selectLaterRun returns the run that ends later. known may be nil.
+func selectLaterRun(known, run *Run) *Run {
 	getEndKey := func(run *Run) frameKey { return frameKey{session: run.Session, number: run.First + uint64(run.Count)} }
-	for position := range runs {
-		switch run := &runs[position]; {
-		case run.Track != t.config.Track || run.Count == 0:
-		case t.index.isBeforeEnd((&frameRange{Run: *run}).findStart()):
-			if t.lastRun == nil || compareKeys(getEndKey(run), getEndKey(t.lastRun)) > 0 {
-				t.lastRun = run
+	if known == nil || compareKeys(getEndKey(run), getEndKey(known)) > 0 {
+		return run
+	}
+	return known
+}
+
+// hasComparableNumbers reports whether a jump in the numbers of the track's frames is a loss.
+func (t *trackSummary) hasComparableNumbers() bool {
+	return !t.index.formats.HasLegacy && len(t.index.phaseStarts[t.config.Track]) == 0
+}
+
+// findPrecedingRun looks further back if the range starts in a gap that is older than the scan. Only the number of the frame before it tells its cause.
+func (t *trackSummary) findPrecedingRun(ctx context.Context) error {
+	summary, earliest := t.index, t.earliestRun
+	if !summary.hasEarlierEntry || !t.hasComparableNumbers() || earliest != nil && !earliest.GetStartTime().After(summary.selection.From) {
+		t.precedingRun = nil
+		return nil
+	} else if t.precedingRun != nil || earliest == nil || earliest.First == 0 {
+		return nil
+	}
+	for record, err := range summary.store.ScanIndex(ctx, summary.selection.Channel, summary.entriesFrom.Add(-media.BacklogReach), summary.entriesFrom) {
+		var runs []Run
+		if err == nil {
+			runs, err = ListRuns(record)
+		}
+		if err != nil {
+			return fmt.Errorf("read the index of channel %s before the range: %w", summary.selection.Channel, err)
+		}
+		for position, run := range runs {
+			if run.Track == t.config.Track && run.Count > 0 && !run.isDerived() && run.state != nil {
+				t.precedingRun = selectLaterRun(t.precedingRun, &runs[position])
 			}
+		}
+	}
+	t.lastRun = cmp.Or(t.lastRun, t.precedingRun)
+	return nil
+}
+
+// addBoundaryRuns updates the runs of t. Runs overlap where a host has resent frames.
+func (t *trackSummary) addBoundaryRuns(runs []Run) {
+	for position := range runs {
+		run := &runs[position]
+		if run.Track != t.config.Track || run.Count == 0 {
+			continue
+		}
+		if run.getCaptureTime(run.LastDecodeTime).Before(t.index.scanFrom) {
+			t.precedingRun = selectLaterRun(t.precedingRun, run)
+		} else if t.earliestRun == nil || compareKeys(getFirstKey(run), getFirstKey(t.earliestRun)) < 0 {
+			t.earliestRun = run
+		}
+		switch t.latestRun = selectLaterRun(t.latestRun, run); {
+		case t.index.isBeforeEnd((&frameRange{Run: *run}).findStart()):
+			t.lastRun = selectLaterRun(t.lastRun, run)
 		case t.followingRun == nil || compareKeys(getFirstKey(run), getFirstKey(t.followingRun)) < 0:
 			t.followingRun = run
 		}
@@ -62,8 +111,8 @@ func (t *trackSummary) addBoundaryRuns(runs []Run) {
 // precedesLoss reports whether the host has numbered frames between lastRun and followingRun.
 func (t *trackSummary) precedesLoss() bool {
 	switch last, following := t.lastRun, t.followingRun; {
-	case last == nil || following == nil || t.index.formats.HasLegacy || len(t.index.phaseStarts[t.config.Track]) > 0:
-		return false // The numbers are not comparable.
+	case last == nil || following == nil || !t.hasComparableNumbers():
+		return false
 	case last.Session != following.Session:
 		return following.First > 0
 	default:
@@ -72,9 +121,23 @@ func (t *trackSummary) precedesLoss() bool {
 }
 
 // measurePause returns the time between the track's frames on both sides of the range's end, or 0 unless one session has them.
-// The index does not name the late frames of an earlier release.
+// If the track has no later frame, the pause lasts as long as the other track. The index does not name the late frames of an earlier release.
 func (t *trackSummary) measurePause() time.Duration {
-	if t.lastRun == nil || t.followingRun == nil || t.lastRun.Session != t.followingRun.Session || t.index.formats.HasLegacy {
+	switch {
+	case t.index.formats.HasLegacy:
+		return 0
+	case t.followingRun == nil:
+		start, end := t.index.scanFrom, time.Time{}
+		if t.lastRun != nil {
+			start = t.lastRun.getCaptureTime(t.lastRun.LastDecodeTime)
+		}
+		for _, track := range t.index.tracks {
+			if track.followingRun != nil && (t.lastRun == nil && t.index.hasEarlierEntry || t.lastRun != nil && track.latestRun.Session == t.lastRun.Session) {
+				end = track.latestRun.getCaptureTime(track.latestRun.LastDecodeTime)
+			}
+		}
+		return max(end.Sub(start), 0)
+	case t.lastRun == nil || t.lastRun.Session != t.followingRun.Session:
 		return 0
 	}
 	return t.findResumeTime().Sub(t.lastRun.getCaptureTime(t.lastRun.LastDecodeTime))

@@ -13,7 +13,6 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -158,18 +157,42 @@ func TestResentFramesAtTheEndOfARangeAreNoLoss(t *testing.T) {
 }
 
 func TestRangeLongAfterTheStartOfALossHasItsCause(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-39", func(t *testing.T) {
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
+	require.NoError(t, err)
+	publishBacklog(t, cutter, showStart, 40*time.Second, 0, func(frame publish.Frame) bool {
+		return frame.Track == media.TrackAudio || frame.DecodeTime < 4*time.Second || frame.DecodeTime >= 36*time.Second
+	})
+	whole, err := store.exportManifest(time.Time{}, time.Time{})
+	require.NoError(t, err)
+	from, to := showStart.Add(28*time.Second), showStart.Add(32*time.Second)
+	manifest, err := store.exportManifest(from, to)
+	require.NoError(t, err)
+	requireSameGaps(t, whole, manifest, from, to, "24 s into the loss")
+}
+
+func TestRangesListTheLongLossesAndPausesOfOneTrack(t *testing.T) {
+	const length = 45 * time.Second
+	for seed := range uint64(12) {
+		pickDuration := newDurationPicker(rand.New(rand.NewPCG(seed, 5)))
+		track, isLost := []media.Track{media.TrackAudio, media.TrackVideo0}[seed%2], seed/2%2 == 0
+		gapStart, gapEnd := 2*time.Second+pickDuration(2*time.Second), []time.Duration{32 * time.Second, 38 * time.Second, length}[seed/4]
 		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
 		cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
 		require.NoError(t, err)
-		publishBacklog(t, cutter, showStart, 40*time.Second, 0, func(frame publish.Frame) bool {
-			return frame.Track == media.TrackAudio || frame.DecodeTime < 4*time.Second || frame.DecodeTime >= 36*time.Second
-		})
+		isSent := func(frame publish.Frame) bool {
+			return frame.Track != track || frame.DecodeTime < gapStart || frame.DecodeTime >= gapEnd
+		}
+		publishFrames(t, cutter, showStart, length, 0, isSent, isLost)
 		whole, err := store.exportManifest(time.Time{}, time.Time{})
 		require.NoError(t, err)
-		from, to := showStart.Add(28*time.Second), showStart.Add(32*time.Second)
-		manifest, err := store.exportManifest(from, to)
-		require.NoError(t, err)
-		requireSameGaps(t, whole, manifest, from, to, "24 s into the loss")
-	})
+		for range 30 {
+			from := showStart.Add(pickDuration(length - 2*time.Second))
+			to := from.Add(700*time.Millisecond + pickDuration(pickDuration(12*time.Second)+time.Millisecond))
+			manifest, err := store.exportManifest(from, to)
+			description := fmt.Sprintf("seed %d, range %s to %s", seed, from.Sub(showStart), to.Sub(showStart))
+			require.NoError(t, err, description)
+			requireSameGaps(t, whole, manifest, from, to, description)
+		}
+	}
 }

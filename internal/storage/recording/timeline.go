@@ -91,6 +91,7 @@ func (w *timelineWriter) writeSection(ctx context.Context, summary *indexSummary
 	for _, track := range w.tracks {
 		planned := summary.findTrack(track.Config.Track)
 		track.precedesLoss, track.finalPause = planned.precedesLoss(), planned.measurePause()
+		track.startsInGap, track.isDerived = planned.precedingRun != nil, planned.latestRun != nil && !planned.hasHostFrames
 		stop, err := track.frames.open(planned.mergeFrames(ctx))
 		defer stop()
 		w.keepError(err)

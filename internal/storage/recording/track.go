@@ -42,6 +42,10 @@ type trackWriter struct {
 	precedesLoss bool
 	// finalPause is the time between those two frames.
 	finalPause time.Duration
+	// startsInGap is true if the range starts long after the track's previous frame.
+	startsInGap bool
+	// isDerived is true if a transcoder has made all frames of the track.
+	isDerived bool
 	// isComplete is true once the track needs no more filler.
 	isComplete bool
 }
@@ -175,7 +179,7 @@ func (t *trackWriter) countSilentFrames(position time.Duration) int64 {
 func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 	timeline, next := t.timeline, t.frames.next
 	// Tracks start and stop at different instants, so a short wait is a gap only between two frames.
-	end, minDuration, cause := limit, minStillDuration, CauseHostOutage
+	end, minDuration, cause := limit, minStillDuration, t.explainPause(isOutage)
 	hasNext := next != nil && timeline.reference != nil && next.Session == timeline.reference.Session
 	if hasNext {
 		if end = next.DecodeTime + timeline.shift; !timeline.isMapped(t) {
@@ -183,7 +187,7 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 		}
 		if limit = min(limit, end); next.FollowsLoss {
 			minDuration, cause = 0, CauseNotSaved
-		} else if t.Audio != nil {
+		} else if t.Audio != nil || t.last == nil && t.startsInGap {
 			minDuration = minOutage
 		}
 	} else if next == nil && t.precedesLoss {
@@ -205,13 +209,21 @@ func (t *trackWriter) fill(limit time.Duration, isOutage bool) {
 	}
 }
 
+// explainPause returns the cause of a gap in which no frame is lost. isOutage is true if no track has frames in it.
+func (t *trackWriter) explainPause(isOutage bool) string {
+	if t.isDerived && !isOutage {
+		return CauseNotTranscoded
+	}
+	return CauseHostOutage
+}
+
 // reportFinalPause reports the start of a gap that is too short in the range to get filler. The range thus stays a prefix of the whole recording.
 func (t *trackWriter) reportFinalPause(end time.Duration) {
 	isGap := t.finalPause >= minStillDuration && (t.Audio != nil || t.last == nil || t.finalPause >= getStillLimit(t.last))
 	if !isGap || t.isInGap || end-t.getEnd() < minOutage {
 		return
 	}
-	cause := CauseHostOutage
+	cause := t.explainPause(false)
 	if t.precedesLoss {
 		cause = CauseNotSaved
 	}

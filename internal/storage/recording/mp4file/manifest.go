@@ -57,6 +57,8 @@ const (
 	CauseNoKeyframe = "no_keyframe"
 	// CauseOffAir is the time between two shows, which the file leaves out.
 	CauseOffAir = "off_air"
+	// CauseNotTranscoded means that no transcoder made the rendition, while the host was sending.
+	CauseNotTranscoded = "not_transcoded"
 )
 
 // Gap is a range in which a track has filler.
