@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -22,7 +23,7 @@ const (
 type download struct {
 	// etag is empty for a response without a length.
 	etag string
-	// isFinal is true if the recording could no longer change.
+	// isFinal is true if the recording could no longer change, and lacked no part that a lost node may return.
 	isFinal bool
 }
 
@@ -50,12 +51,31 @@ func (d downloads) recordResponse(r *http.Request, response download) {
 	}
 }
 
+// streamedDownload is a response without a length. It is recorded as final for as long as isFinal holds.
+type streamedDownload struct {
+	io.Writer
+	downloads downloads
+	request   *http.Request
+	isFinal   func() bool
+	// recorded is nil until the first write.
+	recorded *download
+}
+
+func (s *streamedDownload) Write(data []byte) (int, error) {
+	if current := (download{isFinal: s.isFinal()}); s.recorded == nil || *s.recorded != current {
+		s.recorded = &current
+		s.downloads.recordResponse(s.request, current)
+	}
+	return s.Writer.Write(data)
+}
+
 // serveFile ignores a Range that would join file to a part of another version, as RFC 9110, section 14.2 allows.
 func (d downloads) serveFile(w http.ResponseWriter, r *http.Request, file *recording.SpooledFile, isFinal bool) {
 	current := download{file.FormatETag(), isFinal}
 	if d.recordResponse(r, current); isContinuation(r) && r.Header.Get("If-Range")+r.Header.Get("If-Match") == "" {
-		started, isKnown := d.cache.Find(formatDownloadKey(r))
-		if isSameVersion := started.etag == current.etag || isFinal && (!isKnown || started == download{isFinal: true}); !isSameVersion {
+		// A download that began at another node may be of any version.
+		started, _ := d.cache.Find(formatDownloadKey(r))
+		if isSameVersion := started.etag == current.etag || isFinal && started == (download{isFinal: true}); !isSameVersion {
 			r = r.Clone(r.Context())
 			r.Header.Del("Range")
 		}

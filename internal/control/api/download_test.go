@@ -1,6 +1,7 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/storage/recording"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func requestFile(t *testing.T, d downloads, content string, isFinal bool, fields ...string) *httptest.ResponseRecorder {
@@ -40,18 +40,21 @@ func TestResumedDownloadDoesNotJoinTwoVersions(t *testing.T) {
 	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-").Body.String())
 }
 
-func TestDownloadOfAnUnknownVersionResumesOnlyIfTheRecordingIsFinal(t *testing.T) {
+func TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal(t *testing.T) {
 	for isFinal, expected := range map[bool]int{false: http.StatusOK, true: http.StatusPartialContent} {
-		require.Equal(t, expected, requestFile(t, newDownloads(), "first", isFinal, "Range", "bytes=2-").Code, "after a start at another node")
 		d := newDownloads()
-		d.recordResponse(httptest.NewRequest(http.MethodGet, "/recording.mp4", nil), download{isFinal: isFinal})
+		response := &streamedDownload{Writer: io.Discard, downloads: d, request: httptest.NewRequest(http.MethodGet, "/recording.mp4", nil)}
+		// The export finds an absent part only after the response has started.
+		for _, isFinalSoFar := range []bool{true, isFinal} {
+			response.isFinal = func() bool { return isFinalSoFar }
+			_, err := response.Write([]byte("f"))
+			require.NoError(t, err)
+		}
 		require.Equal(t, expected, requestFile(t, d, "first", true, "Range", "bytes=2-").Code, "after a response without a length")
 	}
 }
 
 func TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-37", func(t *testing.T) {
-		requestFile(t, newDownloads(), "first", false)
-		require.Equal(t, http.StatusOK, requestFile(t, newDownloads(), "second", true, "Range", "bytes=2-").Code)
-	})
+	requestFile(t, newDownloads(), "first", false)
+	require.Equal(t, http.StatusOK, requestFile(t, newDownloads(), "second", true, "Range", "bytes=2-").Code)
 }

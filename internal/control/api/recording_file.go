@@ -75,11 +75,12 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		}
 	}
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
-	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export, _ *recording.RepeatableStore) error {
+	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export, store *recording.RepeatableStore) error {
 		output := &spoolingWriter{startResponse: func() io.Writer {
 			setFields(isProvisional())
-			s.downloads.recordResponse(r, download{isFinal: isFinal && !isProvisional()})
-			return deadlineWriter{w}
+			return &streamedDownload{Writer: deadlineWriter{w}, downloads: s.downloads, request: r, isFinal: func() bool {
+				return isFinal && !isProvisional() && !store.HasAbsentParts()
+			}}
 		}}
 		if r.Header.Get("Range") == "" && r.Method != http.MethodHead {
 			output.deadline = time.Now().Add(maxSpoolDuration)
