@@ -60,6 +60,14 @@ func TestPagesShowThumbnailsAndPlayAReplayWithItsBids(t *testing.T) {
 		tab.waitUntilTrue(fmt.Sprintf("!video.seeking && video.readyState >= 2 && document.querySelectorAll('#events li').length === %d", step.expectedCount))
 	}
 	tab.waitForText("#events li", "amount: <b>40")
+	// A request for full screen needs a key press.
+	evaluate[bool](tab, "document.body.append(Object.assign(document.createElement('button'), {id: 'enlarge', onclick: () => video.requestFullscreen()})), true")
+	tab.press("#enlarge")
+	tab.waitUntilTrue("globalThis.captions = Array.from(video.textTracks).find(({label}) => label === 'Timed events')")
+	tab.waitUntilTrue("captions.mode === 'showing' && captions.cues[0]?.getCueAsHTML().textContent.includes('amount: <b>40')")
+	tab.saveScreenshot("replay-full-screen")
+	evaluate[bool](tab, "document.exitFullscreen(), true")
+	tab.waitUntilTrue("captions.mode === 'disabled'")
 	// A seek whose media does not arrive has no end.
 	evaluate[bool](tab, "Object.defineProperty(video, 'seeking', {value: true, configurable: true}), true")
 	tab.waitForText("#notice-title", "has not loaded")

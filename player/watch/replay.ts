@@ -1,5 +1,6 @@
 // The page at /watch/{channel}?show={id}. It plays a replay with the browser's controls, and lists the events up to the playhead.
 import { connectShape, getElement, setText } from "./controls.js";
+import { connectEventCaptions } from "./event-captions.js";
 import { createEventItem, formatTime } from "./event-list.js";
 import { type EventFile, MAX_EVENT_DISTANCE, RELOAD_INTERVAL, type ReplayEvent, ReplayEvents } from "./replay-events.js";
 import { loadHls } from "./stock-engine.js";
@@ -123,5 +124,6 @@ setText("edge", location.host);
 showState("joining", "Replay", "Loading…");
 video.controls = video.autoplay = true;
 connectShape(video);
+connectEventCaptions(video, getElement("events"));
 video.addEventListener("loadeddata", () => showState("paused", "Replay"));
 playReplay().catch((error: Error) => showState("failed", "Error", "Cannot play this show", error.message));

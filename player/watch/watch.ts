@@ -3,6 +3,7 @@ import type { TimedEvent } from "../src/player.js";
 import { formatChannelUrl } from "../src/protocol.js";
 import { connectControls, getElement, setText } from "./controls.js";
 import { createEngine, resumesAtLivePoint, type Status } from "./engines.js";
+import { connectEventCaptions } from "./event-captions.js";
 import { createEventItem, formatTime, MAX_LISTED_EVENTS } from "./event-list.js";
 
 const CONNECTION_CHECK_INTERVAL = 2000;
@@ -132,6 +133,7 @@ function loadChannel(): void {
   joinLive();
 }
 
+connectEventCaptions(video, getElement("events"));
 connectControls(video, {
   isPaused: () => viewing.isPaused,
   pause() {
