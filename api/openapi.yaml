@@ -279,7 +279,9 @@ paths:
               schema:
                 type: object
                 required: [nodes]
-                properties: {nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}}
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+                  channels_missing_copies: {type: integer, description: Channels with a removed replica that is not yet replaced and repaired.}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -631,7 +633,7 @@ components:
               from: {$ref: "#/components/schemas/Time"}
               to: {$ref: "#/components/schemas/Time"}
               offset: {type: number}
-              cause: {type: string, enum: [host_outage, not_saved, no_keyframe, off_air]}
+              cause: {type: string, enum: [host_outage, not_saved, no_keyframe, off_air, not_transcoded]}
         parts:
           type: array
           items:

@@ -17,8 +17,9 @@ import (
 )
 
 type clusterStatus struct {
-	Nodes    []api.NodeStatus    `json:"nodes"`
-	Overview controller.Overview `json:"overview"`
+	Nodes                 []api.NodeStatus    `json:"nodes"`
+	Overview              controller.Overview `json:"overview"`
+	ChannelsMissingCopies int                 `json:"channels_missing_copies"`
 }
 
 func init() {
@@ -26,7 +27,7 @@ func init() {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the health of every site, and fail if a node is not ready",
+		Short: "Show the health of every site, and fail if a node is not ready or a channel lacks a copy",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			running, err := flags.connect()
@@ -47,6 +48,8 @@ func init() {
 			}
 			if err == nil && len(failing) > 0 {
 				return fmt.Errorf("%d of %d nodes are not ready", len(failing), len(status.Nodes))
+			} else if err == nil && status.ChannelsMissingCopies > 0 {
+				return fmt.Errorf("%d channels lack the copy of a removed node: add a regional node in its region, or wait for the repair", status.ChannelsMissingCopies)
 			}
 			return err
 		},

@@ -371,6 +371,9 @@ func (s *Server) getChannel(w http.ResponseWriter, r *http.Request) error {
 // propagation passes a committed record on, and fails if the request must not report success yet.
 type propagation func(context.Context, *cluster.Channel) error
 
+// maxEndClockError bounds the difference in cluster time between the nodes that end and reopen a channel.
+const maxEndClockError = time.Second
+
 // commitChange commits change to the channel called id, and propagates it.
 func (s *Server) commitChange(ctx context.Context, id string, propagate propagation, change func(*cluster.Channel) error) (*cluster.Channel, error) {
 	channel, err := s.registry.UpdateChannel(ctx, id, func(channel *cluster.Channel) error {
@@ -378,6 +381,9 @@ func (s *Server) commitChange(ctx context.Context, id string, propagate propagat
 		err := change(channel)
 		if channel.Ended && !wasEnded {
 			channel.EndedAt = slices.MaxFunc([]time.Time{s.env.Transport.Now().UTC(), channel.EndedAt.Add(time.Microsecond)}, time.Time.Compare)
+		} else if now := s.env.Transport.Now().UTC(); !channel.Ended && channel.EndedAt.After(now.Add(maxEndClockError)) {
+			// The end precedes the reopening. Its time is from a wrong clock, and would end the show that runs then.
+			channel.EndedAt = now
 		}
 		return err
 	})

@@ -29,7 +29,9 @@ func TestDeadRegionalNodeCanBeRemovedWithoutASpare(t *testing.T) {
 	f.Stop("c")
 	require.Contains(t, string(f.requireStatus(http.StatusConflict, "a", "DELETE /v1/nodes/c", "")), "drain it")
 	f.requireStatus(http.StatusNoContent, "a", "PUT /v1/nodes/c/drain", "")
+	require.Contains(t, string(f.requireStatus(http.StatusOK, "a", "GET /v1/nodes", "")), `"channels_missing_copies":0`)
 	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/nodes/c", "")
+	require.Contains(t, string(f.requireStatus(http.StatusOK, "a", "GET /v1/nodes", "")), `"channels_missing_copies":1`)
 
 	register := func(expected int, region string) {
 		node := f.Node("c").Self

@@ -32,7 +32,20 @@ type NodeStatus struct {
 }
 
 func (s *Server) listNodes(w http.ResponseWriter, r *http.Request) error {
-	return httpjson.Write(w, http.StatusOK, map[string]any{"nodes": s.describeNodes(r.Context(), s.env.Directory.Members().Nodes)})
+	return httpjson.Write(w, http.StatusOK, map[string]any{
+		"nodes": s.describeNodes(r.Context(), s.env.Directory.Members().Nodes), "channels_missing_copies": s.countChannelsMissingCopies(),
+	})
+}
+
+// countChannelsMissingCopies returns the number of channels that have a removed node as a replica, or have yet to repair the history of one.
+func (s *Server) countChannelsMissingCopies() (count int) {
+	isRemoved := s.env.Directory.Members().IsRemoved
+	for _, sets := range s.listReplicaSets() {
+		if slices.ContainsFunc(sets, func(set cluster.ReplicaSet) bool { return slices.ContainsFunc(set.ListHolders(), isRemoved) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // describeNodes asks each of nodes for its health.

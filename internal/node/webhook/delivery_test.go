@@ -78,7 +78,7 @@ func TestLaterGenerationDoesNotSettleAnEarlierOne(t *testing.T) {
 }
 
 func TestReplicaDeliversWhatTheOriginCannot(t *testing.T) {
-	for name, age := range map[string]time.Duration{"new": 0, "older than MaxAge": 2 * MaxAge} {
+	for name, age := range map[string]time.Duration{"new": 0, "older than maxRetryAge": 2 * maxRetryAge} {
 		t.Run(name, func(t *testing.T) {
 			nodes, accepting := startNodes(t), startReceiver(t, http.StatusOK)
 			runOutbox(nodes.Node("b"), accepting.setting)
@@ -86,6 +86,18 @@ func TestReplicaDeliversWhatTheOriginCannot(t *testing.T) {
 			origin.Send(Notification{Channel: "show", Time: time.Now().Add(-age), PartIndex: 7})
 			accepting.requireIndex(t, 7)
 		})
+	}
+}
+
+func TestNotificationOutlastsAReceiverThatFailsForAnHour(t *testing.T) {
+	failing := startReceiver(t, http.StatusBadGateway)
+	outbox := runOutbox(startNodes(t).Node("a"), failing.setting)
+	outbox.mutex.Lock()
+	outbox.channels["show"] = &channelState{failingSince: time.Now().Add(-time.Hour)}
+	outbox.mutex.Unlock()
+	outbox.Send(Notification{Channel: "show", Time: time.Now().Add(-time.Hour), PartIndex: 7})
+	for range 2 {
+		failing.requireIndex(t, 7)
 	}
 }
 

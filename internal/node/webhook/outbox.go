@@ -27,7 +27,7 @@ const (
 	mergeTimeout  = 2 * time.Second
 	// minFailureDuration lets another replica try a notification before a node that fails discards it.
 	minFailureDuration = 2*takeoverDelay + refreshTimeout + requestTimeout
-	// maxPendingCount exceeds the changes that a show can have within MaxAge.
+	// maxPendingCount bounds a channel's queue. It exceeds the changes that a show can have within MaxAge.
 	maxPendingCount = 512
 )
 
@@ -267,7 +267,16 @@ func (o *Outbox) serveChannel(ctx context.Context, channel string, state *channe
 	}
 }
 
-// deliver posts notification until the receiver accepts it, or until it is older than MaxAge and the other
+// findRetryAge returns the age until which notification is retried. A drain waits for those of deleted channels.
+func (o *Outbox) findRetryAge(notification Notification) time.Duration {
+	self, _ := o.env.Directory.Members().FindNode(o.env.Self.Name)
+	if deletion := o.env.Directory.GetChannelRecord(notification.Channel).LastDeletion; self.Draining && deletion != nil && media.GenerationOf(notification.PartIndex) <= deletion.Generation {
+		return MaxAge
+	}
+	return maxRetryAge
+}
+
+// deliver posts notification until the receiver accepts it, or until it is older than findRetryAge and the other
 // replicas have had time to take over. It returns false if ctx ends or another replica settles it first.
 func (o *Outbox) deliver(ctx context.Context, state *channelState, notification Notification) bool {
 	isSettled := func() bool {
@@ -295,7 +304,7 @@ func (o *Outbox) deliver(ctx context.Context, state *channelState, notification 
 		if failingSince.IsZero() {
 			return true
 		}
-		if ctx.Err() == nil && o.env.Transport.Now().Sub(notification.Time) > MaxAge && time.Since(failingSince) > minFailureDuration {
+		if ctx.Err() == nil && o.env.Transport.Now().Sub(notification.Time) > o.findRetryAge(notification) && time.Since(failingSince) > minFailureDuration {
 			if target.URL != "" {
 				o.sender.discard(notification, failure)
 			}

@@ -27,7 +27,7 @@ func (p *Poster) TryDelivery(ctx context.Context, notification Notification, max
 	return failure == ""
 }
 
-// Deliver posts notification until the receiver accepts it, it is older than MaxAge, or ctx ends.
+// Deliver posts notification until the receiver accepts it, it is older than maxRetryAge, or ctx ends.
 func (p *Poster) Deliver(ctx context.Context, notification Notification) {
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		target, _ := p.sender.findTarget(ctx)
@@ -38,7 +38,7 @@ func (p *Poster) Deliver(ctx context.Context, notification Notification) {
 		if failure == "" {
 			return
 		}
-		if p.sender.env.Transport.Now().Sub(notification.Time) > MaxAge {
+		if p.sender.env.Transport.Now().Sub(notification.Time) > maxRetryAge {
 			p.sender.discard(notification, failure)
 			return
 		}

@@ -29,8 +29,10 @@ const (
 	requestTimeout = 5 * time.Second
 	firstBackoff   = 500 * time.Millisecond
 	maxBackoff     = 15 * time.Second
-	// MaxAge is how long a notification is retried.
+	// MaxAge is the age up to which a change is recovered from saved parts, or delays a drain.
 	MaxAge = 5 * time.Minute
+	// maxRetryAge is how long a notification is retried.
+	maxRetryAge = 24 * time.Hour
 	// refreshTimeout bounds a read of the registry, and refreshRetryDelay is the time from a failed one to the next.
 	refreshTimeout    = 3 * time.Second
 	refreshRetryDelay = 10 * time.Second
