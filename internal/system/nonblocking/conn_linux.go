@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxVectorCount limits the buffers of one system call.
@@ -48,9 +50,10 @@ func Read(descriptor uintptr, buffer []byte) (int, error) {
 	return transfer(syscall.SYS_READ, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
 }
 
+// transfer makes a system call whose further arguments, if any, are 0.
 func transfer(call, descriptor uintptr, data unsafe.Pointer, count int) (int, error) {
 	for {
-		switch size, _, errno := syscall.RawSyscall(call, descriptor, uintptr(data), uintptr(count)); errno {
+		switch size, _, errno := syscall.RawSyscall6(call, descriptor, uintptr(data), uintptr(count), 0, 0, 0); errno {
 		case 0:
 			return int(size), nil
 		case syscall.EINTR:
@@ -61,12 +64,12 @@ func transfer(call, descriptor uintptr, data unsafe.Pointer, count int) (int, er
 }
 
 func (o *operation) attemptRead(descriptor uintptr) bool {
-	o.size, o.err = Read(descriptor, o.buffer)
+	// Unlike read, recvfrom skips the file system layer.
+	o.size, o.err = transfer(unix.SYS_RECVFROM, descriptor, unsafe.Pointer(unsafe.SliceData(o.buffer)), len(o.buffer))
 	return !errors.Is(o.err, syscall.EAGAIN)
 }
 
 func (o *operation) attemptWrite(descriptor uintptr) bool {
-	var vectors [maxVectorCount]syscall.Iovec
 	for written := 0; ; {
 		for written >= len(o.buffer) {
 			if len(o.rest) == 0 {
@@ -76,19 +79,28 @@ func (o *operation) attemptWrite(descriptor uintptr) bool {
 			o.buffer, o.rest = o.rest[0], o.rest[1:]
 		}
 		o.buffer = o.buffer[written:]
-		count := 1 + min(len(o.rest), maxVectorCount-1)
-		for index, buffer := 0, o.buffer; index < count; index++ {
-			if index > 0 {
-				buffer = o.rest[index-1]
-			}
-			vectors[index].Base = unsafe.SliceData(buffer)
-			vectors[index].SetLen(len(buffer))
-		}
-		if written, o.err = transfer(syscall.SYS_WRITEV, descriptor, unsafe.Pointer(&vectors), count); o.err != nil {
+		if written, o.err = o.send(descriptor); o.err != nil {
 			return !errors.Is(o.err, syscall.EAGAIN)
 		}
 		o.size += written
 	}
+}
+
+// send writes once, from buffer on.
+func (o *operation) send(descriptor uintptr) (int, error) {
+	if len(o.rest) == 0 {
+		return transfer(unix.SYS_SENDTO, descriptor, unsafe.Pointer(unsafe.SliceData(o.buffer)), len(o.buffer))
+	}
+	var vectors [maxVectorCount]syscall.Iovec
+	count := 1 + min(len(o.rest), maxVectorCount-1)
+	for index, buffer := 0, o.buffer; index < count; index++ {
+		if index > 0 {
+			buffer = o.rest[index-1]
+		}
+		vectors[index].Base = unsafe.SliceData(buffer)
+		vectors[index].SetLen(len(buffer))
+	}
+	return transfer(syscall.SYS_WRITEV, descriptor, unsafe.Pointer(&vectors), count)
 }
 
 // run calls attempt through wait until it is done.
@@ -108,8 +120,11 @@ func (c *Conn) run(o *operation, name string, wait func(func(uintptr) bool) erro
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil // recvfrom would wait for data.
+	}
 	size, err := c.run(&c.reader, "read", c.raw.Read, buffer, nil)
-	if size == 0 && err == nil && len(buffer) > 0 {
+	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return size, err
