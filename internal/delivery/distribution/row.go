@@ -60,6 +60,9 @@ func (s *slot) accepts(hash, epoch uint64) bool {
 	return s.part == nil || epoch >= s.epoch
 }
 
+// inlineSlotCount covers an index record and three renditions.
+const inlineSlotCount = 4
+
 // row holds the slots of one index.
 type row struct {
 	index     uint64
@@ -79,10 +82,18 @@ type row struct {
 	delivered media.TrackSet
 	// playlists are held from their arrival or rendering until their delivery.
 	playlists *[media.TrackCount]hls.Playlist
+	// The first slots share the row's allocation. inlineCount of them are in use.
+	inlineCount int
+	inlineSlots [inlineSlotCount]slot
 }
 
 func (r *row) ensureSlot(track media.Track) *slot {
-	if r.slots[track] == nil {
+	switch {
+	case r.slots[track] != nil:
+	case r.inlineCount < inlineSlotCount:
+		r.slots[track] = &r.inlineSlots[r.inlineCount]
+		r.inlineCount++
+	default:
 		r.slots[track] = &slot{}
 	}
 	return r.slots[track]

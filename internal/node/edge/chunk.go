@@ -29,6 +29,9 @@ type chunk struct {
 	suffix atomic.Pointer[chunk]
 }
 
+// emptyChunkHeader is never written: an append to it copies it.
+var emptyChunkHeader [push.MaxChunkHeaderSize]byte
+
 // newChunk packages frames. It sets the fields of header that follow from them, and moves
 // its CaptureTime along with its Start.
 func newChunk(header push.Chunk, frames []media.Frame, timescale uint32) *chunk {
@@ -37,10 +40,10 @@ func newChunk(header push.Chunk, frames []media.Frame, timescale uint32) *chunk 
 	header.CaptureTime = header.CaptureTime.Add(start - header.Start)
 	header.Keyframe, header.Start, header.Duration = first.Keyframe, start, media.TicksToDuration(last.DecodeTime+last.Duration, timescale)-start
 	// The fragment is written once, after room for the message's header, whose size depends on it.
-	var room [push.MaxChunkHeaderSize]byte
-	buffer := fmp4.AppendPartStart(room[:], header.Index, frames)
-	encoded := header.AppendHeader(room[:0], len(buffer)-len(room)+len(last.Data))
-	head := buffer[len(room)-len(encoded):]
+	const room = push.MaxChunkHeaderSize
+	buffer := fmp4.AppendPartStart(emptyChunkHeader[:], header.Index, frames)
+	encoded := header.AppendHeader(make([]byte, 0, room), len(buffer)-room+len(last.Data))
+	head := buffer[room-len(encoded):]
 	return &chunk{Chunk: header, head: head, lastFrame: last.Data, fragmentOffset: copy(head, encoded), timescale: timescale}
 }
 
