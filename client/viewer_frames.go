@@ -25,26 +25,29 @@ type frameRange struct{ session, first, end uint64 }
 func (r frameRange) isEmpty() bool { return r.first == r.end }
 
 // frameSet has the latest ranges of one track, oldest first.
-type frameSet []frameRange
+type frameSet struct {
+	count int
+	runs  [maxFrameRuns]frameRange
+}
 
 func (s *frameSet) add(added frameRange) {
 	if added.isEmpty() {
 		return
 	}
-	*s = slices.DeleteFunc(*s, func(run frameRange) bool {
+	runs := slices.DeleteFunc(s.runs[:s.count], func(run frameRange) bool {
 		isAdjacent := run.session == added.session && run.first <= added.end && added.first <= run.end
 		if isAdjacent {
 			added.first, added.end = min(added.first, run.first), max(added.end, run.end)
 		}
 		return isAdjacent
 	})
-	*s = append(slices.Delete(*s, 0, max(len(*s)+1-maxFrameRuns, 0)), added)
+	s.count = len(append(slices.Delete(runs, 0, max(len(runs)+1-maxFrameRuns, 0)), added))
 }
 
 // countNew returns how many of frames follow the last one that s has.
-func (s frameSet) countNew(frames frameRange) uint64 {
+func (s *frameSet) countNew(frames frameRange) uint64 {
 	firstNew := frames.first
-	for _, run := range s {
+	for _, run := range s.runs[:s.count] {
 		if run.session == frames.session && run.first < frames.end {
 			firstNew = max(firstNew, min(run.end, frames.end))
 		}
@@ -81,7 +84,7 @@ func (part *receivedPart) isNumberedVideo() bool {
 
 // findKnownEnd returns the position in part after its last frame that known has, or the zero Point if it has none.
 // Any filler is taken to precede the host's frames, as it does where a track resumes.
-func (part *receivedPart) findKnownEnd(known frameSet) playout.Point {
+func (part *receivedPart) findKnownEnd(known *frameSet) playout.Point {
 	newCount, end := known.countNew(part.frames), part.timing.EndPoint()
 	if newCount == part.frames.end-part.frames.first {
 		return playout.Point{}

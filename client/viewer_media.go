@@ -203,7 +203,7 @@ func (v *Viewer) handleAudio(now time.Duration, stream *viewerStream, part *rece
 	knownEnd := v.lastAudio.EndPoint()
 	if knownEnd.Sub(span.StartPoint()) <= overlapTolerance {
 		// A new origin can list known frames at later positions.
-		knownEnd = selectLaterPoint(knownEnd, part.findKnownEnd(v.audioFrames))
+		knownEnd = selectLaterPoint(knownEnd, part.findKnownEnd(&v.audioFrames))
 	}
 	isNewMedia := (part.isChunk || isNewIndex && !part.isEnd) && span.TrimBefore(knownEnd)
 	if part.Data != nil || isNewMedia {

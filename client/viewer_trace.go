@@ -37,10 +37,10 @@ func (r *recentIndexes) add(index uint64) {
 type reportedMedia struct {
 	// indexes has the complete parts.
 	indexes recentIndexes
-	frames  frameSet
 	// end follows the latest media. The chunks so far start at chunkStart, and belong to parts before nextChunkIndex.
 	end, chunkStart playout.Point
 	nextChunkIndex  uint64
+	frames          frameSet
 }
 
 // findNext returns an index after all parts of which anything was reported.
@@ -73,7 +73,7 @@ func (v *Viewer) reportReceived(now time.Duration, stream *viewerStream, part *r
 		case isInOrder && followsChunks && reported.end.Sub(start) > overlapTolerance && !part.isNumberedVideo():
 			overlapEnd = reported.end
 		case reported.nextChunkIndex > 0 || part.isChunk:
-			overlapEnd = part.findKnownEnd(reported.frames)
+			overlapEnd = part.findKnownEnd(&reported.frames)
 		}
 		if chunk.OverlapEnd = overlapEnd.Position; overlapEnd.Position > 0 && end.Sub(overlapEnd) <= overlapTolerance {
 			chunk.Data = nil

@@ -36,7 +36,7 @@ func (v *Viewer) handleVideo(now time.Duration, stream *viewerStream, part *rece
 		if part.Track < v.videoTrack || !v.buffer.HasStarted() {
 			v.videoEnd = playout.Point{}
 		}
-		v.videoTrack, v.nextVideo, v.videoChunk, v.videoFrames = part.Track, part.Index, chunkPosition{}, nil
+		v.videoTrack, v.nextVideo, v.videoChunk, v.videoFrames = part.Track, part.Index, chunkPosition{}, frameSet{}
 		for _, other := range v.streams {
 			other.isDecoded = false
 		}
@@ -77,7 +77,7 @@ func (v *Viewer) decodeVideo(now time.Duration, stream *viewerStream, part *rece
 	}
 	stream.isDecoded = true
 	span := part.timing
-	isNew := !part.isEnd && span.TrimBefore(selectLaterPoint(v.videoEnd, part.findKnownEnd(v.videoFrames)))
+	isNew := !part.isEnd && span.TrimBefore(selectLaterPoint(v.videoEnd, part.findKnownEnd(&v.videoFrames)))
 	if isNew || !part.isEnd && stream.role == roleActive && span.EndPoint().Sub(v.videoEnd) > -maxLiveParts*ladder.PartDuration {
 		v.observeVideoArrival(now, stream, span, part.isChunk)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/sobel-market/livedge/internal/system/hugepages"
 	"github.com/sobel-market/livedge/internal/testbed/bench"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
@@ -67,6 +68,7 @@ valid and every promise and threshold holds. docs/reference/scenarios.md describ
 	rootCommand.AddCommand(command, &cobra.Command{
 		Use: bench.ChildCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			hugepages.Advise()
 			return bench.RunChild(command.Context(), command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
 		},
 	})
@@ -103,6 +105,7 @@ func runBench(command *cobra.Command, path string, options bench.Options, flags 
 		defer pprof.StopCPUProfile()
 	}
 	options.Log = command.ErrOrStderr()
+	hugepages.Advise()
 	results, err := bench.Run(command.Context(), options)
 	if err != nil {
 		return err

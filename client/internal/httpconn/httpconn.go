@@ -44,7 +44,7 @@ type Conn struct {
 	OnRead func(byteCount int)
 
 	socket    net.Conn
-	reader    *bufio.Reader
+	reader    bufio.Reader
 	host      string
 	response  Response
 	requests  []byte
@@ -105,7 +105,7 @@ func (d *Dialer) open(ctx context.Context, baseURL string, connect func(context.
 		}
 		conn.socket = tls.Client(socket, config)
 	}
-	conn.reader = bufio.NewReaderSize((*socketReader)(conn), readBufferSize)
+	conn.reader = *bufio.NewReaderSize((*socketReader)(conn), readBufferSize)
 	return conn, nil
 }
 
@@ -205,7 +205,7 @@ func (c *Conn) ReadResponse() (*Response, error) {
 			return nil, err
 		}
 	}
-	return &c.response, c.response.readHeader(c.reader)
+	return &c.response, c.response.readHeader(&c.reader)
 }
 
 type socketReader Conn

@@ -118,7 +118,7 @@ func (t *trackFrames) add(run frameRun) {
 		}
 	}
 	if len(t.runs) == ringSize {
-		t.runs = slices.Delete(t.runs, 0, 1)
+		t.runs = t.runs[1:] // Moving the others would load them all for each part.
 	}
 	t.runs = append(t.runs, run)
 }

@@ -19,13 +19,17 @@ type integer interface {
 }
 
 func codeIntegers[T integer](c *codec, values ...*T) {
-	for _, value := range values {
-		if c.reader != nil {
+	if c.reader != nil {
+		for _, value := range values {
 			*value = T(c.reader.ReadVarint())
-		} else {
-			c.buffer = binary.AppendVarint(c.buffer, int64(*value))
 		}
+		return
 	}
+	buffer := c.buffer
+	for _, value := range values {
+		buffer = binary.AppendVarint(buffer, int64(*value))
+	}
+	c.buffer = buffer
 }
 
 func (c *codec) codeString(value *string) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,10 +22,6 @@ type sessionTrace struct {
 	id        uint64
 	joined    time.Duration
 	record    func(*history.Event)
-	// event, samples and encodedEntry are reused, so that a callback allocates nothing.
-	event        history.Event
-	samples      []history.Sample
-	encodedEntry []byte
 	// requested is the time of each track's latest LL-HLS request, or joined.
 	requested [media.TrackCount]time.Duration
 	// endsInFiller is true for the tracks whose latest part or chunk had no host frame.
@@ -32,6 +29,16 @@ type sessionTrace struct {
 	// node is the serving edge. Probes read it.
 	node atomic.Int64
 }
+
+// eventBuffer is the memory in which a callback builds an event. All sessions share a
+// few of them, which stay in the CPU's caches. A callback owns one until it returns.
+type eventBuffer struct {
+	event        history.Event
+	samples      []history.Sample
+	encodedEntry []byte
+}
+
+var eventBuffers = sync.Pool{New: func() any { return new(eventBuffer) }}
 
 func (g *Generator) newSessionTrace(plan *sessionPlan) *sessionTrace {
 	t := &sessionTrace{generator: g, channel: &g.channels[plan.Channel], id: plan.ID, joined: g.readClock(), record: g.Recorder.NewSession()}
@@ -50,18 +57,30 @@ func (t *sessionTrace) getCallbacks() client.ViewerTrace {
 }
 
 func (t *sessionTrace) emit(event history.Event) {
-	t.event = event
-	t.event.Viewer, t.event.Channel = t.id, t.channel.Number
-	t.record(&t.event)
+	buffer := eventBuffers.Get().(*eventBuffer)
+	defer eventBuffers.Put(buffer)
+	buffer.event = event
+	t.recordEvent(&buffer.event)
 }
 
-// emitMedia emits the event of a part or a chunk with the bytes fragment.
-func (t *sessionTrace) emitMedia(fragment []byte, event history.Event) {
+func (t *sessionTrace) recordEvent(event *history.Event) {
+	event.Viewer, event.Channel = t.id, t.channel.Number
+	t.record(event)
+}
+
+// emitMedia emits described, the event of a part or a chunk, with the frames of fragment from the timeline position from on.
+func (t *sessionTrace) emitMedia(fragment []byte, from time.Duration, described *history.Event) {
+	buffer := eventBuffers.Get().(*eventBuffer)
+	defer eventBuffers.Put(buffer)
+	event := &buffer.event
+	*event = *described
+	event.Frames, buffer.samples = describeFrames(buffer.samples[:0], fragment, t.channel, event.Track, t.generator.start, from)
+	event.Size, event.Samples = len(fragment), buffer.samples
 	if event.Frames.Count == 0 || t.endsInFiller[event.Track] {
 		event.MediaStart, event.MediaEnd = findLeadingFiller(fragment, t.channel, event.Track)
 	}
 	t.endsInFiller[event.Track] = event.Frames.Count == 0
-	t.emit(event)
+	t.recordEvent(event)
 }
 
 func (t *sessionTrace) toOffset(at time.Time) time.Duration { return at.Sub(t.generator.start) }
@@ -84,11 +103,13 @@ func (t *sessionTrace) handleResponse(response client.ViewerResponse) {
 }
 
 func (t *sessionTrace) handleEntry(edgeURL string, entry *client.IndexEntry) {
-	t.encodedEntry = entry.AppendTo(t.encodedEntry[:0])
+	buffer := eventBuffers.Get().(*eventBuffer)
+	defer eventBuffers.Put(buffer)
+	buffer.encodedEntry = entry.AppendTo(buffer.encodedEntry[:0])
 	capture := t.toOffset(entry.CaptureTime)
 	t.emit(history.Event{
 		Kind: history.KindListing, Node: t.generator.findNode(edgeURL), Track: media.TrackIndex, Requested: t.joined, Time: t.generator.readClock(),
-		Index: entry.Index, LastIndex: entry.Index, Capture: capture, LastCapture: capture, Hash: xxhash.Sum64(t.encodedEntry),
+		Index: entry.Index, LastIndex: entry.Index, Capture: capture, LastCapture: capture, Hash: xxhash.Sum64(buffer.encodedEntry),
 	})
 }
 
@@ -105,24 +126,20 @@ func (t *sessionTrace) handlePlaylist(edgeURL string, track media.Track, text []
 }
 
 func (t *sessionTrace) handlePart(part client.ViewerPart) {
-	var frames history.Frames
-	frames, t.samples = describeFrames(t.samples[:0], part.Data, t.channel, part.Track, t.generator.start, 0)
-	t.emitMedia(part.Data, history.Event{
+	t.emitMedia(part.Data, 0, &history.Event{
 		Kind: history.KindPart, Node: t.generator.findNode(part.EdgeURL), Track: part.Track, Index: part.Index,
 		Requested: t.requested[part.Track], Time: t.toOffset(part.Started), End: t.toOffset(part.Finished), Flags: history.FlagFallback.If(part.Fallback),
-		Hash: xxhash.Sum64(part.Data), Size: len(part.Data), Frames: frames, Samples: t.samples,
+		Hash: xxhash.Sum64(part.Data),
 	})
 }
 
 func (t *sessionTrace) handleChunk(chunk client.ViewerChunk) {
 	event := history.Event{Node: t.generator.findNode(chunk.EdgeURL), Track: chunk.Track, Index: chunk.Index, Requested: t.joined, Time: t.toOffset(chunk.Started)}
 	if len(chunk.Data) > 0 {
-		frames := event
-		frames.Frames, t.samples = describeFrames(t.samples[:0], chunk.Data, t.channel, chunk.Track, t.generator.start, chunk.OverlapEnd)
-		frames.Kind, frames.End, frames.Size, frames.Samples = history.KindChunk, t.toOffset(chunk.Finished), len(chunk.Data), t.samples
-		t.emitMedia(chunk.Data, frames)
+		event.Kind, event.End = history.KindChunk, t.toOffset(chunk.Finished)
+		t.emitMedia(chunk.Data, chunk.OverlapEnd, &event)
 	}
-	if event.Kind = history.KindPartEnd; chunk.EndsPart {
+	if event.Kind, event.End = history.KindPartEnd, 0; chunk.EndsPart {
 		t.emit(event)
 	}
 }
