@@ -142,8 +142,12 @@ type ChunkNotice struct {
 
 // Covers reports whether n states that every frame of chunk, which is of its channel, is saved.
 func (n *ChunkNotice) Covers(chunk *Chunk) bool {
-	frames := n.Frames[chunk.Track]
-	return n.Epoch == chunk.Epoch && n.Session == chunk.Session && frames.First <= chunk.FirstFrame && chunk.EndFrame() <= frames.End
+	return n.CoversFrames(chunk.Epoch, chunk.Session, chunk.Track, FrameRange{chunk.FirstFrame, chunk.EndFrame()})
+}
+
+// CoversFrames is Covers for a chunk with these fields.
+func (n *ChunkNotice) CoversFrames(epoch, session uint64, track Track, frames FrameRange) bool {
+	return n.Epoch == epoch && n.Session == session && n.Frames[track].First <= frames.First && frames.End <= n.Frames[track].End
 }
 
 // AppendTo appends the encoding of n.

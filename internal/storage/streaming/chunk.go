@@ -11,27 +11,47 @@ import (
 // maxHeldChunks limits the chunks of a track whose parts are not saved: 8 s at 60 frames a second.
 const maxHeldChunks = 480
 
-// heldChunk is a chunk until saved parts have all its frames.
-type heldChunk struct {
-	*media.SourceChunk
-	encoded []byte
-	// from is the origin that sent the chunk. It is empty on that origin, and after a restart.
-	from      string
-	arrivedAt time.Duration
-	// sequence is that of the chunk's latest flushed write, or of its first queued one. It is 0 if the chunk is not logged.
-	sequence  uint64
-	writtenAt time.Duration
-	// isRestored is true if an earlier process has logged the chunk.
-	isRestored                 bool
-	isFlushed, isFlushedByPeer bool
-	// savedFrames has a bit for each frame that is in a saved part.
-	savedFrames uint32
+// chunkName identifies the frames of a chunk within a track.
+type chunkName struct {
+	epoch, session uint64
+	media.FrameRange
 }
 
+func getChunkName(chunk *media.Chunk) chunkName {
+	return chunkName{chunk.Epoch, chunk.Session, media.FrameRange{First: chunk.FirstFrame, End: chunk.EndFrame()}}
+}
+
+// heldChunk is a chunk until saved parts have all its frames. Each notice and saved part
+// visits all chunks of its track, so they are held by value, and are not decoded.
+type heldChunk struct {
+	// encoded is a media.SourceChunk whose payload has payloadSize bytes.
+	encoded []byte
+	chunkName
+	// sequence is that of the chunk's latest flushed write, or of its first queued one. It is 0 if the chunk is not logged.
+	sequence             uint64
+	arrivedAt, writtenAt time.Duration
+	payloadSize          uint32
+	// savedFrames has a bit for each frame that is in a saved part.
+	savedFrames uint32
+	// isRestored is true if an earlier process has logged the chunk.
+	isRestored, isImmediate    bool
+	isFlushed, isFlushedByPeer bool
+}
+
+func newHeldChunk(chunk *media.Chunk, encoded []byte, now time.Duration) heldChunk {
+	return heldChunk{encoded: encoded, chunkName: getChunkName(chunk), arrivedAt: now, payloadSize: uint32(len(chunk.Payload)), isImmediate: chunk.IsImmediate}
+}
+
+// logWrite is a queued write. Saved parts may replace its chunk before it is flushed.
 type logWrite struct {
-	sequence uint64
-	stream   *stream
-	chunk    *heldChunk
+	// heldSequence is heldChunk.sequence, which is sequence unless sweepChunks has written the chunk again.
+	sequence, heldSequence uint64
+	stream                 *stream
+	chunkName
+	// from is the origin that sent the chunk. It is empty on that origin.
+	from        string
+	track       media.Track
+	isImmediate bool
 }
 
 // AppendChunks streams chunks of one stream, whose origin this node is. renditions are those of its latest entry.
@@ -48,12 +68,13 @@ func (m *Machine) AppendChunks(chunks []*media.SourceChunk, renditions media.Tra
 			peers = append(peers, other)
 		}
 	}
+	now := m.effects.Now()
 	for _, chunk := range chunks {
-		m.appendChunk(s, markChunk(chunk, s.ending.isAnnounced), peers, replication.RankTrack(chunk.Track, renditions))
+		m.appendChunk(s, markChunk(chunk, s.ending.isAnnounced), peers, replication.RankTrack(chunk.Track, renditions), now)
 	}
 }
 
-func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer, rank uint8) {
+func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer, rank uint8, now time.Time) {
 	isNeededHere := s.tracks.Contains(chunk.Track)
 	receivers := make([]*peer, 0, replication.MaxReplicas)
 	for _, other := range peers {
@@ -64,19 +85,20 @@ func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer
 	}
 	losesEveryFollower := true
 	if len(receivers) > 0 || chunk.IsImmediate {
-		held := &heldChunk{SourceChunk: chunk, encoded: chunk.Encode(), arrivedAt: m.now}
-		chunk.Payload = held.encoded[len(held.encoded)-len(chunk.Payload):]
-		if isLogged := s.hold(held) && m.writeChunk(s, held); !isLogged && !chunk.IsImmediate {
+		encoded := chunk.Encode()
+		chunk.Payload = encoded[len(encoded)-len(chunk.Payload):]
+		held := s.hold(chunk.Track, newHeldChunk(&chunk.Chunk, encoded, m.now))
+		if isLogged := held != nil && m.writeChunk(s, chunk.Track, held, ""); !isLogged && !chunk.IsImmediate {
 			return
 		}
-		message := replication.NewMediaMessage(chunk.Channel, chunk.Track, rank, m.effects.Now())
+		message := replication.NewMediaMessage(chunk.Channel, chunk.Track, rank, now)
 		message.Kind, message.Header = LinkKind, chunkHeader
 		for _, other := range receivers {
-			if message.Payload = held.encoded; other.ending.isAnnounced {
+			if message.Payload = encoded; other.ending.isAnnounced {
 				message.Payload = markChunk(chunk, true).Encode()
 			}
 			m.effects.Send(other.name, message)
-			extendNotice(&other.sent, &chunk.Chunk)
+			extendNotice(&other.sent, chunk.Track, getChunkName(&chunk.Chunk))
 			losesEveryFollower = losesEveryFollower && other.ending.isAnnounced
 		}
 	}
@@ -85,34 +107,57 @@ func (m *Machine) appendChunk(s *stream, chunk *media.SourceChunk, peers []*peer
 	}
 }
 
-func (m *Machine) receiveChunk(from string, encoded []byte) error {
-	chunk, err := media.DecodeSourceChunk(encoded)
-	if err != nil {
+func (m *Machine) receiveChunk(from string, channel, encoded []byte) error {
+	chunk := &m.received
+	if err := chunk.DecodeAfterChannel(encoded); err != nil {
 		return err
 	}
-	s := m.getOrAddStream(findStreamID(chunk.Channel, chunk.Epoch))
-	held := &heldChunk{SourceChunk: chunk, encoded: encoded, from: from, arrivedAt: m.now, isFlushedByPeer: s.flushedByOrigin.Covers(&chunk.Chunk)}
-	if !s.hold(held) {
+	s := m.findStream(channel, chunk.Epoch)
+	if s == nil {
+		s = m.getOrAddStream(findStreamID(string(channel), chunk.Epoch))
+	}
+	held := s.hold(chunk.Track, newHeldChunk(&chunk.Chunk, encoded, m.now))
+	if held == nil {
 		return nil
 	}
+	held.isFlushedByPeer = s.flushedByOrigin.Covers(&chunk.Chunk)
 	// A chunk that is not admitted still completes references, and the replica refuses those itself.
-	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) && (m.writeChunk(s, held) || chunk.IsImmediate) && s.tracks.Contains(chunk.Track) {
-		m.effects.OnChunk(&markChunk(chunk, s.ending.isAnnounced).Chunk)
+	if m.replication.AdmitsChunks(s.id, from, chunk.Epoch-media.FirstIndex(s.id.Generation)) &&
+		(m.writeChunk(s, chunk.Track, held, from) || chunk.IsImmediate) && s.tracks.Contains(chunk.Track) {
+		passed := chunk.Chunk
+		passed.Channel, passed.IsEnding = s.id.Channel, chunk.IsEnding || s.ending.isAnnounced
+		m.effects.OnChunk(&passed)
 	}
 	m.retryParked(s, chunk.Track)
 	return nil
 }
 
-// hold reports whether s has room for chunk.
-func (s *stream) hold(chunk *heldChunk) bool {
-	if len(s.held[chunk.Track]) >= maxHeldChunks {
-		return false
+// hold returns nil if s has no room for chunk. The result is valid until the chunks of track change.
+func (s *stream) hold(track media.Track, chunk heldChunk) *heldChunk {
+	count := len(s.held[track])
+	if count >= maxHeldChunks {
+		return nil
 	}
-	s.held[chunk.Track] = append(s.held[chunk.Track], chunk)
-	return true
+	s.held[track] = append(s.held[track], chunk)
+	return &s.held[track][count]
 }
 
-func (m *Machine) writeChunk(s *stream, chunk *heldChunk) bool {
+// dropChunks removes the chunks of track for which isDropped, which may change them, returns true.
+func (s *stream) dropChunks(track media.Track, isDropped func(*heldChunk) bool) {
+	chunks, count := s.held[track], 0
+	for position := range chunks {
+		if !isDropped(&chunks[position]) {
+			if count < position {
+				chunks[count] = chunks[position]
+			}
+			count++
+		}
+	}
+	clear(chunks[count:])
+	s.held[track] = chunks[:count]
+}
+
+func (m *Machine) writeChunk(s *stream, track media.Track, chunk *heldChunk, from string) bool {
 	sequence := m.effects.Write(chunk.encoded)
 	if sequence == 0 {
 		return false
@@ -120,59 +165,72 @@ func (m *Machine) writeChunk(s *stream, chunk *heldChunk) bool {
 	if chunk.writtenAt = m.now; chunk.sequence == 0 {
 		chunk.sequence = sequence
 	}
-	m.unflushed = append(m.unflushed, logWrite{sequence, s, chunk})
+	m.unflushed = append(m.unflushed, logWrite{sequence, chunk.sequence, s, chunk.chunkName, from, track, chunk.isImmediate})
 	return true
+}
+
+// findChunk returns nil if the chunk of w is no longer held.
+func (w *logWrite) findChunk() *heldChunk {
+	chunks := w.stream.held[w.track]
+	for position := len(chunks) - 1; position >= 0; position-- {
+		if chunks[position].sequence == w.heldSequence {
+			return &chunks[position]
+		}
+	}
+	return nil
 }
 
 // OnFlushed reports that the writes up to sequence are on disk.
 func (m *Machine) OnFlushed(sequence uint64) {
-	var flushed, saved noticeList
 	count := 0
 	for ; count < len(m.unflushed) && m.unflushed[count].sequence <= sequence; count++ {
-		write := m.unflushed[count]
-		chunk := write.chunk
-		if chunk.sequence = write.sequence; chunk.isFlushed {
-			continue // sweepChunks has written it again.
+		write := &m.unflushed[count]
+		chunk := write.findChunk()
+		if chunk != nil {
+			chunk.sequence, chunk.isFlushed = write.sequence, true
 		}
-		if chunk.isFlushed = true; chunk.IsImmediate {
-			continue // No hub waits for it.
-		} else if chunk.from != "" {
-			flushed.add(chunk.from, chunk)
+		// No hub waits for an immediate chunk, or for a second write.
+		if write.isImmediate || write.sequence != write.heldSequence {
+			continue
 		}
-		for _, other := range write.stream.peers {
-			if chunk.from == "" && other.tracks.Contains(chunk.Track) {
-				flushed.add(other.name, chunk)
-			}
+		m.notifyPeers(write)
+		if chunk != nil {
+			m.addIfSaved(write.stream, write.track, chunk)
 		}
-		saved.addIfSaved(write.stream, chunk)
 	}
 	m.unflushed = slices.Delete(m.unflushed, 0, count)
-	for _, listed := range flushed {
-		m.addControl(listed.to, typeFlushed, listed.AppendTo)
+	m.sendNotices()
+}
+
+// notifyPeers adds a flushed write to the notices for the peers that may wait for it.
+func (m *Machine) notifyPeers(write *logWrite) {
+	if write.from != "" {
+		// The origin's lease may not have arrived yet.
+		if origin := write.stream.findPeer(write.from); origin == nil || origin.tracks.Contains(write.track) {
+			m.addNotice(write.from, write.stream, write.track, write.chunkName)
+		}
+		return
 	}
-	m.announce(saved)
+	for _, other := range write.stream.peers {
+		if other.tracks.Contains(write.track) {
+			m.addNotice(other.name, write.stream, write.track, write.chunkName)
+		}
+	}
 }
 
 // receiveFlushed takes a notice from a follower on the origin, or from the origin on a follower.
 func (m *Machine) receiveFlushed(s *stream, notice *media.ChunkNotice) {
-	var saved noticeList
 	for track, frames := range notice.Frames {
 		if frames.First == frames.End {
 			continue
 		}
-		extendRange(&s.flushedByOrigin, notice.Epoch, notice.Session, media.Track(track), frames)
-		for _, chunk := range s.held[track] {
-			if !chunk.isFlushedByPeer && notice.Covers(&chunk.Chunk) {
+		extendNotice(&s.flushedByOrigin, media.Track(track), chunkName{notice.Epoch, notice.Session, frames})
+		for position := range s.held[track] {
+			if chunk := &s.held[track][position]; !chunk.isFlushedByPeer && notice.CoversFrames(chunk.epoch, chunk.session, media.Track(track), chunk.FrameRange) {
 				chunk.isFlushedByPeer = true
-				saved.addIfSaved(s, chunk)
+				m.addIfSaved(s, media.Track(track), chunk)
 			}
 		}
 	}
-	m.announce(saved)
-}
-
-func (m *Machine) announce(saved noticeList) {
-	for _, listed := range saved {
-		m.effects.OnChunksSaved(&listed.ChunkNotice)
-	}
+	m.sendNotices()
 }

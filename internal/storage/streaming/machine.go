@@ -49,10 +49,12 @@ type Machine struct {
 	// unflushed has the writes that are queued for the chunk log, in order.
 	unflushed []logWrite
 	// parked has the references whose chunks have not arrived, oldest first.
-	parked []*reference
-	// livePeers and rebuildChunks are buffers.
+	parked []reference
+	// The fields below are buffers for one call.
 	livePeers     []replication.StreamingPeer
-	rebuildChunks []*media.Chunk
+	notices       []pendingNotice
+	received      media.SourceChunk
+	rebuildChunks []media.Chunk
 }
 
 // stream is the state of a stream that has demand or chunks here.
@@ -65,11 +67,10 @@ type stream struct {
 	ending ending
 	peers  []*peer
 	// held has the chunks of each track that no saved part is known to have, in order of arrival.
-	held [media.TrackCount][]*heldChunk
+	held [media.TrackCount][]heldChunk
 	// flushedByOrigin has the frames that the origin has lately flushed, which may not have arrived.
 	flushedByOrigin media.ChunkNotice
-	// rows has the latest entries, in order of arrival.
-	rows []*row
+	rows            rowRing
 }
 
 // peer is another replica of a stream.
@@ -82,6 +83,8 @@ type peer struct {
 	sent media.ChunkNotice
 	// proposals has the recent ones that the peer was sent as references, oldest first.
 	proposals []proposal
+	// referencedEnds is above the index of each track's proposals.
+	referencedEnds [media.TrackCount]uint64
 }
 
 // NewMachine returns a Machine without state. Call Restore for each chunk in the log before any other method.
@@ -91,6 +94,11 @@ func NewMachine(replicas Replication, effects Effects) *Machine {
 
 func findStreamID(channel string, indexOrEpoch uint64) replication.StreamID {
 	return replication.StreamID{Channel: channel, Generation: media.GenerationOf(indexOrEpoch)}
+}
+
+// findStream returns nil if there is no such stream. It does not allocate.
+func (m *Machine) findStream(channel []byte, indexOrEpoch uint64) *stream {
+	return m.streams[replication.StreamID{Channel: string(channel), Generation: media.GenerationOf(indexOrEpoch)}]
 }
 
 func (m *Machine) getOrAddStream(id replication.StreamID) *stream {

@@ -48,7 +48,7 @@ func (m *Machine) addControl(to string, messageType byte, appendBody func([]byte
 		position++
 	}
 	if position == len(m.batches) {
-		m.batches = append(m.batches, batch{to: to, header: make([]byte, 0, 128)})
+		m.batches = append(m.batches, batch{to: to, header: make([]byte, 0, 256)})
 	}
 	m.batches[position].header = appendBody(append(m.batches[position].header, messageType))
 }
@@ -125,7 +125,7 @@ func (m *Machine) Receive(from string, header, payload []byte) error {
 		}
 		switch next.messageType {
 		case typeChunk:
-			return m.receiveChunk(from, payload)
+			return m.receiveChunk(from, next.channel, payload)
 		case typeReference:
 			received := readReference(&next.body, from, payload)
 			if next.body.Err() == nil {
@@ -135,7 +135,7 @@ func (m *Machine) Receive(from string, header, payload []byte) error {
 		case typeLease:
 			m.receiveLease(from, replication.StreamID{Channel: string(next.channel), Generation: next.generation}, next.tracks, next.isAnswer)
 		case typeFlushed:
-			if s := m.streams[replication.StreamID{Channel: string(next.channel), Generation: media.GenerationOf(next.notice.Epoch)}]; s != nil {
+			if s := m.findStream(next.channel, next.notice.Epoch); s != nil {
 				m.receiveFlushed(s, &next.notice)
 			}
 		case typeResend:

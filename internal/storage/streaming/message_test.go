@@ -62,7 +62,7 @@ func TestEveryReferenceRoundTrips(t *testing.T) {
 			},
 		}
 		reader := wire.NewReader(sent.appendHeader(nil)[1:])
-		require.Equal(t, sent, readReference(&reader, "peer", sent.head))
+		require.Equal(t, *sent, readReference(&reader, "peer", sent.head))
 		require.NoError(t, reader.Err())
 	})
 }

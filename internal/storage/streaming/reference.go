@@ -49,8 +49,8 @@ func (r *reference) appendHeader(buffer []byte) []byte {
 }
 
 // readReference is the inverse of reference.appendHeader, after the type.
-func readReference(reader *wire.Reader, from string, head []byte) *reference {
-	result := &reference{key: media.ReadPartKey(reader), from: from, head: head}
+func readReference(reader *wire.Reader, from string, head []byte) reference {
+	result := reference{key: media.ReadPartKey(reader), from: from, head: head}
 	trackEntry := &result.trackEntry
 	trackEntry.Track, result.epoch, result.session = media.ReadTrack(reader), reader.ReadUvarint(), reader.ReadUvarint()
 	trackEntry.FirstFrame, trackEntry.FrameCount = reader.ReadUvarint(), int(reader.ReadUvarint()&math.MaxInt32)
@@ -67,30 +67,32 @@ func (m *Machine) SendReference(to string, message *replication.Message) bool {
 		return false
 	}
 	record := &message.Records[0]
-	receiver, entry, key := s.findPeer(to), s.findRow(record.Index), s.id.Key(record.Slot)
-	if receiver == nil || entry == nil || slices.ContainsFunc(receiver.proposals, func(sent proposal) bool { return sent.key == key }) {
+	receiver, entry, key := s.findPeer(to), s.rows.find(record.Index), s.id.Key(record.Slot)
+	if receiver == nil || entry == nil ||
+		record.Index < receiver.referencedEnds[record.Track] && slices.ContainsFunc(receiver.proposals, func(sent proposal) bool { return sent.key == key }) {
 		return false
 	}
 	track, headSize := record.Track, 0
 	if record.IsEntry() {
 		track, headSize = media.TrackAudio, record.Size-entry.audioSize
 	}
-	trackEntry, _ := entry.FindTrack(track)
+	trackEntry := entry.findTrack(track)
 	if frames := receiver.sent.Frames[track]; !trackEntry.HasOnlyHostFrames() || record.IsEntry() && record.Hash != entry.hash ||
-		receiver.sent.Session != entry.Session || receiver.sent.Epoch != media.FirstIndex(s.id.Generation)+record.Epoch ||
+		receiver.sent.Session != entry.session || receiver.sent.Epoch != media.FirstIndex(s.id.Generation)+record.Epoch ||
 		trackEntry.FirstFrame < frames.First || trackEntry.EndFrame() > frames.End {
 		return false
 	}
 	whole := message.Encode(message.GetDeadline(m.effects.Now()))
 	receiver.proposals = append(receiver.proposals, proposal{key, whole, m.now + proposalLifetime})
-	sent, replacement := reference{key: key, epoch: receiver.sent.Epoch, session: entry.Session, trackEntry: trackEntry, hash: record.Hash, header: whole.Header}, whole
+	receiver.referencedEnds[record.Track] = max(receiver.referencedEnds[record.Track], record.Index+1)
+	sent, replacement := reference{key: key, epoch: receiver.sent.Epoch, session: entry.session, trackEntry: trackEntry, hash: record.Hash, header: whole.Header}, whole
 	replacement.Kind, replacement.Header, replacement.Payload = LinkKind, sent.appendHeader(make([]byte, 0, 96+len(whole.Header))), whole.Payload[:headSize]
 	m.effects.Send(to, replacement)
 	return true
 }
 
-func (m *Machine) receiveReference(received *reference) {
-	if received.arrivedAt = m.now; !m.resolveReference(received) {
+func (m *Machine) receiveReference(received reference) {
+	if received.arrivedAt = m.now; !m.resolveReference(&received) {
 		m.parked = append(m.parked, received)
 	}
 }
@@ -101,16 +103,8 @@ func (m *Machine) resolveReference(target *reference) (isResolved bool) {
 	if s == nil {
 		return false
 	}
-	chunks := m.rebuildChunks[:0]
-	for _, held := range s.held[target.trackEntry.Track] {
-		if held.Epoch == target.epoch {
-			chunks = append(chunks, &held.Chunk)
-		}
-	}
-	slices.SortFunc(chunks, func(a, b *media.Chunk) int { return cmp.Compare(a.FirstFrame, b.FirstFrame) })
-	payload, isComplete := media.RebuildPayload(target.session, target.trackEntry, chunks)
-	clear(chunks)
-	if m.rebuildChunks = chunks; !isComplete {
+	payload, isComplete := m.rebuildPayload(s, target)
+	if !isComplete {
 		return false
 	}
 	if len(target.head) > 0 {
@@ -124,9 +118,28 @@ func (m *Machine) resolveReference(target *reference) (isResolved bool) {
 	return true
 }
 
+func (m *Machine) rebuildPayload(s *stream, target *reference) (payload []byte, isComplete bool) {
+	named := target.trackEntry
+	m.rebuildChunks = m.rebuildChunks[:0]
+	for position := range s.held[named.Track] {
+		if held := &s.held[named.Track][position]; held.epoch == target.epoch && held.First < named.EndFrame() && named.FirstFrame < held.End {
+			m.rebuildChunks = append(m.rebuildChunks, media.Chunk{
+				Track: named.Track, Session: held.session, FirstFrame: held.First, FrameCount: int(held.End - held.First), Payload: held.encoded[len(held.encoded)-int(held.payloadSize):],
+			})
+		}
+	}
+	defer clear(m.rebuildChunks)
+	chunks := make([]*media.Chunk, 0, media.MaxChunkFrames)
+	for position := range m.rebuildChunks {
+		chunks = append(chunks, &m.rebuildChunks[position])
+	}
+	slices.SortFunc(chunks, func(a, b *media.Chunk) int { return cmp.Compare(a.FirstFrame, b.FirstFrame) })
+	return media.RebuildPayload(target.session, named, chunks)
+}
+
 func (m *Machine) retryParked(s *stream, track media.Track) {
-	m.parked = slices.DeleteFunc(m.parked, func(parked *reference) bool {
-		return parked.trackEntry.Track == track && parked.key.Channel == s.id.Channel && m.resolveReference(parked)
+	m.parked = slices.DeleteFunc(m.parked, func(parked reference) bool {
+		return parked.trackEntry.Track == track && parked.key.Channel == s.id.Channel && m.resolveReference(&parked)
 	})
 }
 

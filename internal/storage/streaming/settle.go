@@ -13,37 +13,18 @@ const (
 	overdueDelay = 2 * time.Second
 	// rewriteInterval is how often an overdue chunk is written again, so that it does not keep every later segment of the log.
 	rewriteInterval = 5 * time.Second
-	// maxRows is the number of entries, about 6 s, whose parts can settle chunks.
-	maxRows = 32
 )
-
-// row is an entry, and which of its slots are saved.
-type row struct {
-	*media.IndexEntry
-	hash      uint64
-	audioSize int
-	saved     media.TrackSet
-}
-
-func (s *stream) findRow(index uint64) *row {
-	for _, candidate := range slices.Backward(s.rows) {
-		if candidate.Index == index {
-			return candidate
-		}
-	}
-	return nil
-}
 
 // OnHeld takes each record of replication.Effects.OnHeld.
 func (m *Machine) OnHeld(id replication.StreamID, record *replication.Record) {
 	s := m.streams[id]
 	if s == nil || !record.IsEntry() {
 		return
-	} else if known := s.findRow(record.Index); known != nil && known.hash == record.Hash {
+	} else if known := s.rows.find(record.Index); known != nil && known.hash == record.Hash {
 		return
 	}
 	if decoded, err := media.DecodeIndexRecord(record.Payload); err == nil {
-		s.rows = append(slices.Delete(s.rows, 0, max(len(s.rows)+1-maxRows, 0)), &row{IndexEntry: &decoded.Entry, hash: record.Hash, audioSize: len(decoded.Audio)})
+		s.rows.add(decoded, record.Hash)
 	}
 }
 
@@ -53,7 +34,7 @@ func (m *Machine) OnSaved(id replication.StreamID, record *replication.Record) {
 	if s == nil || record.IsBacklog() {
 		return
 	}
-	entry := s.findRow(record.Index)
+	entry := s.rows.find(record.Index)
 	if entry == nil || record.IsEntry() && record.Hash != entry.hash {
 		return
 	}
@@ -61,9 +42,9 @@ func (m *Machine) OnSaved(id replication.StreamID, record *replication.Record) {
 	if entry.saved = entry.saved.With(record.Track); !entry.saved.Contains(media.TrackIndex) {
 		return
 	}
-	for _, trackEntry := range entry.Tracks {
-		if !trackEntry.Track.IsVideo() || entry.saved.Contains(trackEntry.Track) {
-			s.settle(entry.Session, trackEntry.Track, media.FrameRange{First: trackEntry.FirstFrame, End: trackEntry.EndFrame()})
+	for _, named := range entry.tracks[:entry.trackCount] {
+		if !named.track.IsVideo() || entry.saved.Contains(named.track) {
+			s.settle(entry.session, named.track, named.getFrames())
 		}
 	}
 }
@@ -76,23 +57,23 @@ func (m *Machine) Settle(id replication.StreamID, session uint64, track media.Tr
 }
 
 func (s *stream) settle(session uint64, track media.Track, frames media.FrameRange) {
-	s.held[track] = slices.DeleteFunc(s.held[track], func(chunk *heldChunk) bool {
-		for number := max(frames.First, chunk.FirstFrame); chunk.Session == session && number < min(frames.End, chunk.EndFrame()); number++ {
-			chunk.savedFrames |= 1 << (number - chunk.FirstFrame)
+	s.dropChunks(track, func(chunk *heldChunk) bool {
+		for number := max(frames.First, chunk.First); chunk.session == session && number < min(frames.End, chunk.End); number++ {
+			chunk.savedFrames |= 1 << (number - chunk.First)
 		}
-		return chunk.savedFrames == 1<<chunk.FrameCount-1
+		return chunk.savedFrames == 1<<(chunk.End-chunk.First)-1
 	})
 }
 
 // sweepChunks drops the overdue chunks that are not logged, writes the others again, and reports whether s has any left.
 func (m *Machine) sweepChunks(s *stream) (hasChunks bool) {
-	for track := range s.held {
-		s.held[track] = slices.DeleteFunc(s.held[track], func(chunk *heldChunk) bool {
+	for track := range media.Track(media.TrackCount) {
+		s.dropChunks(track, func(chunk *heldChunk) bool {
 			if chunk.sequence == 0 {
 				return m.now >= chunk.arrivedAt+overdueDelay
 			}
 			if m.now >= chunk.writtenAt+rewriteInterval {
-				m.writeChunk(s, chunk)
+				m.writeChunk(s, track, chunk, "")
 			}
 			return false
 		})
@@ -107,11 +88,33 @@ func (m *Machine) Restore(sequence uint64, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	s := m.getOrAddStream(findStreamID(chunk.Channel, chunk.Epoch))
-	s.held[chunk.Track] = append(slices.DeleteFunc(s.held[chunk.Track], func(earlier *heldChunk) bool {
-		return earlier.Session == chunk.Session && earlier.FirstFrame == chunk.FirstFrame && earlier.FrameCount == chunk.FrameCount
-	}), &heldChunk{SourceChunk: chunk, encoded: encoded, sequence: sequence, isRestored: true, isFlushed: true, isFlushedByPeer: true})
+	s, held := m.getOrAddStream(findStreamID(chunk.Channel, chunk.Epoch)), newHeldChunk(&chunk.Chunk, encoded, 0)
+	held.sequence, held.isRestored, held.isFlushed, held.isFlushedByPeer = sequence, true, true, true
+	s.dropChunks(chunk.Track, func(earlier *heldChunk) bool {
+		return earlier.session == held.session && earlier.FrameRange == held.FrameRange
+	})
+	s.held[chunk.Track] = append(s.held[chunk.Track], held)
 	return nil
+}
+
+// listChunks yields the held chunks of all tracks.
+func (s *stream) listChunks(yield func(*heldChunk) bool) {
+	for _, chunks := range &s.held {
+		for position := range chunks {
+			if !yield(&chunks[position]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *stream) containsChunk(matches func(*heldChunk) bool) bool {
+	for chunk := range s.listChunks {
+		if matches(chunk) {
+			return true
+		}
+	}
+	return false
 }
 
 // FindFirstNeeded returns the lowest sequence of the chunk log that m needs, or limit if that is lower.
@@ -121,21 +124,23 @@ func (m *Machine) FindFirstNeeded(limit uint64) uint64 {
 		first = min(first, m.unflushed[0].sequence)
 	}
 	for _, s := range m.order {
-		for _, chunks := range s.held {
-			for _, chunk := range chunks {
-				if chunk.sequence != 0 {
-					first = min(first, chunk.sequence)
-				}
+		for chunk := range s.listChunks {
+			if chunk.sequence != 0 {
+				first = min(first, chunk.sequence)
 			}
 		}
 	}
 	return first
 }
 
+func (m *Machine) isOverdue(chunk *heldChunk) bool {
+	return chunk.isRestored || chunk.isFlushed && m.now >= chunk.arrivedAt+overdueDelay
+}
+
 // ListOverdueStreams returns the streams for which ListOverdueChunks returns any.
 func (m *Machine) ListOverdueStreams() (ids []replication.StreamID) {
 	for _, s := range m.order {
-		if len(m.ListOverdueChunks(s.id)) > 0 {
+		if s.containsChunk(m.isOverdue) {
 			ids = append(ids, s.id)
 		}
 	}
@@ -146,10 +151,11 @@ func (m *Machine) ListOverdueStreams() (ids []replication.StreamID) {
 // have. The caller has the current origin save them, and then calls Settle.
 func (m *Machine) ListOverdueChunks(id replication.StreamID) (chunks []*media.SourceChunk) {
 	if s := m.streams[id]; s != nil {
-		for _, held := range s.held {
-			for _, chunk := range held {
-				if chunk.isRestored || chunk.isFlushed && m.now >= chunk.arrivedAt+overdueDelay {
-					chunks = append(chunks, chunk.SourceChunk)
+		for held := range s.listChunks {
+			if m.isOverdue(held) {
+				// The chunk has been decoded or encoded here before.
+				if chunk, err := media.DecodeSourceChunk(held.encoded); err == nil {
+					chunks = append(chunks, chunk)
 				}
 			}
 		}
@@ -160,8 +166,6 @@ func (m *Machine) ListOverdueChunks(id replication.StreamID) (chunks []*media.So
 // HasLoggedChunks reports whether any generation of channel has a logged chunk that no saved part is known to have.
 func (m *Machine) HasLoggedChunks(channel string) bool {
 	return slices.ContainsFunc(m.order, func(s *stream) bool {
-		return s.id.Channel == channel && slices.ContainsFunc(s.held[:], func(held []*heldChunk) bool {
-			return slices.ContainsFunc(held, func(chunk *heldChunk) bool { return chunk.sequence != 0 })
-		})
+		return s.id.Channel == channel && s.containsChunk(func(chunk *heldChunk) bool { return chunk.sequence != 0 })
 	})
 }
