@@ -12,7 +12,7 @@ import (
 
 // The chunk log has streamed frames until their parts are saved. A write's Record.Time is its sequence.
 var chunkSettings = logSettings{
-	name: "chunks", queueLimit: 32 << 20, commitInterval: 2 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true, isTransient: true,
+	name: "chunks", queueLimit: 32 << 20, commitInterval: 4 * time.Millisecond, segmentDuration: 2 * time.Second, isDirect: true, isOrdered: true, isTransient: true,
 }
 
 // maxChunkDelay is the wait of a live write in any log from which the disk has no time for chunks. They only shorten the delay, so parts go first.
