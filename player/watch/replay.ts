@@ -2,6 +2,7 @@
 import { connectShape, getElement, setText } from "./controls.js";
 import { connectEventCaptions } from "./event-captions.js";
 import { createEventItem, formatTime } from "./event-list.js";
+import { createSeekableHls } from "./open-gop.js";
 import { type EventFile, MAX_EVENT_DISTANCE, RELOAD_INTERVAL, type ReplayEvent, ReplayEvents } from "./replay-events.js";
 import { loadHls } from "./stock-engine.js";
 
@@ -54,7 +55,11 @@ async function startPlayback(start: number): Promise<() => number | undefined> {
     const getStartDate = () => (video as { getStartDate?: () => Date }).getStartDate?.().getTime();
     return () => (getStartDate() || start) + 1000 * video.currentTime;
   }
-  const hls = new Hls({ startPosition: Number(parameters.get("t")) || 0, backBufferLength: 60, maxMaxBufferLength: 20 });
+  const hls = createSeekableHls(Hls, video, {
+    startPosition: Number(parameters.get("t")) || 0,
+    backBufferLength: 60,
+    maxMaxBufferLength: 20,
+  });
   hls.on(Hls.Events.ERROR, (_, { fatal, type, response }) => {
     if (!fatal) return;
     if (response?.code === 401) showState("failed", "Error", "Cannot play this show", "The playback token is no longer valid.");
