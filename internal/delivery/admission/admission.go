@@ -87,6 +87,8 @@ type Sample struct {
 	StreamingViewerCount int
 	Machine              Machine
 	Starvation           starvation.Level
+	// SiteDelay is the wait in the node's own network path.
+	SiteDelay time.Duration
 	// Audiences may be empty if Limits.EgressBitsPerSecond is 0. Update does not retain it.
 	Audiences []Audience
 }
@@ -141,8 +143,10 @@ type Controller struct {
 	recentMoves recentCount
 	// isLeavingMachine is set if starvation is the only reason for those moves.
 	isLeavingMachine bool
-	reduction        float64
-	writeInterval    time.Duration
+	// delayTime is when the node last kept viewers or their media waiting for busyLag.
+	delayTime     time.Duration
+	reduction     float64
+	writeInterval time.Duration
 }
 
 // New returns the Controller of an idle, healthy node without neighbors.
@@ -150,7 +154,7 @@ func New(limits Limits) *Controller {
 	c := &Controller{
 		egress:    egressAllocator{maxBitrate: NoMaxBitrate, changeTime: never},
 		senders:   senderSet{},
-		faultTime: never, joinTime: never, fullTime: never, recommendationTime: never,
+		faultTime: never, delayTime: never, joinTime: never, fullTime: never, recommendationTime: never,
 	}
 	c.SetLimits(limits)
 	return c
@@ -190,7 +194,10 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	}
 	c.updateExcess(now)
 	c.moveCount = c.planMoves(now)
-	if c.isLeavingMachine = c.moveCount == 0 && c.starvation == starvation.Starved; c.isLeavingMachine {
+	if max(sample.Lag, sample.SiteDelay) >= busyLag {
+		c.delayTime = now
+	}
+	if c.isLeavingMachine = c.moveCount == 0 && c.shouldLeaveMachine(now); c.isLeavingMachine {
 		c.moveCount = c.limitMoves(math.Inf(1))
 	}
 }

@@ -43,17 +43,17 @@ type Request struct {
 }
 
 // PlanPoll returns the neighbors to ask for an offer in this Interval: the site's
-// nodes while the node is busy, may be starved or is asked where to join, and all while it may soon
+// nodes while the node is busy, is starved or is asked where to join, and all while it may soon
 // have viewers that the site cannot take. Any other node asks nobody, so it opens no link for this.
 func (c *Controller) PlanPoll(now time.Duration) (request Request, names []string) {
-	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime && !c.starvation.IsAvoided() {
+	if c.viewerCount == 0 && now-c.joinTime >= recoveryTime && (!c.starvation.IsAvoided() || now-c.recommendationTime >= recoveryTime) {
 		return request, nil
 	}
 	request.IsSending = c.condition != Healthy || c.load.isSaturated() || c.IsFull()
 	isNearlyFull := float64(c.viewerCount) >= handoverLoad*float64(c.findViewerLimit())
 	pollsAll := request.IsSending || isNearlyFull || c.load.isLagRising() || c.isMachineAbove(handoverLoad)
 	for _, n := range c.neighbors {
-		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && (c.Load() >= pollLoad || c.isRecommending(now) || c.starvation != starvation.None) {
+		if request.IsSending = request.IsSending || n.sent.sum() > 0; pollsAll || n.Distance == SameSite && (c.Load() >= pollLoad || c.isRecommending(now) || c.starvation.IsAvoided()) {
 			names = append(names, n.Name)
 		}
 	}

@@ -1,6 +1,15 @@
 package admission
 
-import "github.com/sobel-market/livedge/internal/system/starvation"
+import (
+	"time"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
+)
+
+// shouldLeaveMachine reports whether present viewers move for starvation. Many starved machines still serve them in time.
+func (c *Controller) shouldLeaveMachine(now time.Duration) bool {
+	return c.starvation == starvation.Starved && now-c.delayTime < recoveryTime
+}
 
 // selectUnstarved returns a node of the site that gets its CPU time and whose offer is not used up, or nil.
 // Where all machines lose time there is none, and viewers stay.

@@ -39,8 +39,8 @@ func (r *route) findRelief() *candidate {
 		return nil
 	}
 	position := slices.IndexFunc(r.candidates, func(c candidate) bool {
-		// Where all machines lose time, a change of regional node gains nothing.
-		return r.isSubstitute(&c) && (r.primary.depth > 0 || c.depth == 0 && c.peer.verdict.Load().PeerStarvation == starvation.None)
+		// Where all machines lose time, a change gains nothing.
+		return c.depth <= r.primary.depth && r.isSubstitute(&c) && c.peer.verdict.Load().PeerStarvation == starvation.None
 	})
 	if position < 0 {
 		return nil

@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/system/starvation"
-	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
 const (
@@ -29,7 +27,7 @@ type loadMonitor struct {
 	writeCount atomic.Int64
 	// measureQueueDelay is the argument of SetQueueDelaySource, or nil.
 	measureQueueDelay atomic.Pointer[func() time.Duration]
-	starvation        starvation.Monitor
+	starvation        starvationMonitor
 }
 
 func (m *loadMonitor) getBatchInterval() time.Duration {
@@ -39,20 +37,6 @@ func (m *loadMonitor) getBatchInterval() time.Duration {
 // GetLag returns how long this node's live work has recently waited for a thread or in a queue, on average.
 // Its peers see it as PeerStatus.PeerLag.
 func (t *Transport) GetLag() time.Duration { return time.Duration(t.load.lag.Load()) }
-
-// GetStarvation returns whether the machine withholds CPU time from this node. Its peers see it as PeerStatus.PeerStarvation.
-func (t *Transport) GetStarvation() starvation.Level { return t.load.starvation.GetLevel() }
-
-// updateStarvation takes the lateness of the timer of monitorLoad.
-func (t *Transport) updateStarvation(now, lateness time.Duration) {
-	previous := t.GetStarvation()
-	t.load.starvation.Update(now, lateness, cmp.Or(t.self.Capacity.CPUCores, float64(threads.GetLimit())))
-	if level := t.GetStarvation(); level.IsAvoided() && !previous.IsAvoided() {
-		t.logger.Warn("the machine withholds CPU time, so work moves to other nodes")
-	} else if previous.IsAvoided() && !level.IsAvoided() {
-		t.logger.Info("the machine gives CPU time again")
-	}
-}
 
 // SetQueueDelaySource makes GetLag include the result of measureQueueDelay, the age of the oldest work in
 // a service's queues. A goroutine that waits for a lock is not runnable, so the scheduler does not show it.

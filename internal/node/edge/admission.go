@@ -101,7 +101,7 @@ func (a *admitter) update(lag httpserver.Lag) {
 	if sample.ViewerCount > 0 || a.readClock() >= a.machineExpiry {
 		a.machine, a.machineExpiry = a.readMachine(), a.readClock()+idleMachineInterval
 	}
-	sample.Machine, sample.Starvation = a.machine, s.env.Transport.GetStarvation()
+	sample.Machine, sample.Starvation, sample.SiteDelay = a.machine, s.env.Transport.GetStarvation(), s.env.Transport.GetSiteDelay()
 	a.loadNeighborhood()
 	self := s.getSelf()
 	if self.Capacity.EgressBitsPerSecond > 0 {

@@ -4,21 +4,20 @@ import (
 	"context"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/system/periodic"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
-// handoverDelay is how long entries announce a planned handover. Players need it to grow their buffers for the pause.
-const handoverDelay = 2200 * time.Millisecond
-
-// updateHandoverDelay reports whether the node is leaving, and has announced that for less than handoverDelay.
+// updateHandoverDelay reports whether the node is leaving, and has announced that for less than replication.HandoverDelay.
 func (s *Service) updateHandoverDelay() bool {
 	isLeaving := s.isLeaving()
-	if s.isHandoverDue.Store(isLeaving); !isLeaving {
+	if s.isHandoverDue.Store(isLeaving || s.env.Transport.GetStarvation() == starvation.Starved); !isLeaving {
 		s.leavingSince = time.Time{}
 	} else if s.leavingSince.IsZero() {
 		s.leavingSince = time.Now()
 	}
-	return isLeaving && time.Since(s.leavingSince) < handoverDelay
+	return isLeaving && time.Since(s.leavingSince) < replication.HandoverDelay
 }
 
 // IsHandoverDue reports whether the node will soon hand over its origins.

@@ -81,7 +81,9 @@ type loadState struct {
 	yieldsUntil time.Duration
 	// transferCredit is the number of background writes that may start in this tick, and backlogCredit that of parts from hosts.
 	transferCredit, backlogCredit float64
-	updatedAt                     time.Duration
+	// starvedAt is when the node last became starvation.Starved.
+	starvedAt time.Duration
+	updatedAt time.Duration
 }
 
 func newLoadState() loadState {
@@ -90,10 +92,7 @@ func newLoadState() loadState {
 
 // SetNode updates the state of this node. It takes effect at the next Tick.
 func (m *Machine) SetNode(state NodeState) {
-	if m.node.Starvation.IsAvoided() && !state.Starvation.IsAvoided() {
-		// A probe has shown that the CPU time is back. Returning streams would stall if they found no chunks here.
-		m.cpu.capacity, m.unstreamedShare, m.batchedShare = 1, 0, 0
-	}
+	m.observeStarvation(state.Starvation)
 	m.node = state
 }
 

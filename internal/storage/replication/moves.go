@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -35,7 +33,7 @@ const (
 
 // moveLimits bounds the elections that a node starts while the origin still works.
 type moveLimits struct {
-	urgentMoves, optionalMoves *rate.Limiter
+	urgentMoves, plannedMoves, optionalMoves *rate.Limiter
 	// entriesLateUntil is shortly after an origin on this node last had to repeat an entry.
 	entriesLateUntil time.Duration
 	// totalWeight is the sum of stream.getWeight at the last tick.
@@ -45,6 +43,7 @@ type moveLimits struct {
 func newMoveLimits() moveLimits {
 	return moveLimits{
 		urgentMoves:   rate.NewLimiter(urgentMoveRate, urgentMoveRate),
+		plannedMoves:  rate.NewLimiter(plannedMoveRate, plannedMoveRate/5),
 		optionalMoves: rate.NewLimiter(optionalMoveRate, 1),
 	}
 }
@@ -93,11 +92,8 @@ func (s *stream) selectMove() ([]*peer, *rate.Limiter) {
 	age := m.now - origin.electedAt
 	isShortOfCPU := m.isSaturated() && m.isBusy() && m.now > m.saturatedAt+overloadTakeOverDelay
 	mayMove := age > overloadDwell || !origin.hasInheritedShow
-	if mayMove && m.node.Starvation == starvation.Starved {
-		// A successor that is a little late, as on most machines that lose some time, is still far better.
-		if successors := slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.Starvation != starvation.None || other.Lag > overloadLag }); len(successors) > 0 {
-			return successors, m.urgentMoves
-		}
+	if successors, limiter := s.selectStarvationMove(); mayMove && len(successors) > 0 {
+		return successors, limiter
 	}
 	switch {
 	case mayMove && (m.isOverloaded() || isShortOfCPU && m.cutoff <= 1):
@@ -121,7 +117,7 @@ func (s *stream) tickMove() {
 	}
 	if successors, limiter := s.selectMove(); len(successors) > 0 && (limiter == nil || m.allowMove(limiter)) {
 		// The previous successor may have refused. A slow node would be slow to vote, too.
-		isSlow := m.isOverloaded() || m.isDiskStalled() || m.node.Starvation == starvation.Starved
+		isSlow := m.isOverloaded() || m.isDiskStalled() || m.isStarvedAndLate()
 		s.handOver(successors[origin.moveCount%len(successors)], selectFlag(isSlow, flagForced)|selectFlag(!m.mustGiveUpOrigins(), flagOptional))
 		origin.moveAt = m.now + handOverRetryInterval
 		origin.moveCount++
@@ -149,11 +145,7 @@ func (s *stream) reserveRoom() bool {
 	m := s.machine
 	// A node that has just returned from a partition or a pause only looks idle.
 	wasIsolated := !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.staleUntil == 0 || m.now > other.staleUntil+saturationMemory })
-	isUnsettled := m.isBusy() || m.now < m.unsettledUntil
-	if origin := s.findLiveOriginPeer(); origin != nil && origin.Starvation == starvation.Starved {
-		isUnsettled = m.pause > 0
-	}
-	if m.declinesLeadership() || m.node.Starvation.IsAvoided() || m.IsShortOfCPU() || wasIsolated || isUnsettled {
+	if m.declinesLeadership() || m.node.Starvation.IsAvoided() || m.isBusy() || m.IsShortOfCPU() || wasIsolated || m.now < m.unsettledUntil {
 		return false
 	} else if m.now < s.handOverUntil {
 		return true

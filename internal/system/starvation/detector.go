@@ -1,6 +1,6 @@
 // Package starvation decides whether a machine withholds so much CPU time from a node that other nodes should do its work.
 //
-// A queue shows that only under load, so work that leaves on account of a queue soon returns. The evidence here
+// A queue shows that only under load, so work that leaves on account of a queue soon returns. Most evidence here
 // does not depend on the load: late timers, the hypervisor's steal time, and a probe that uses the CPU time of the
 // work that has left. journal/starved-machines.md has the figures behind the constants.
 package starvation
@@ -33,19 +33,28 @@ const (
 	// ProbeDuration is the time in which a probe must get its CPU time.
 	ProbeDuration = 200 * time.Millisecond
 	probeInterval = time.Second
+	// No probe starts within quietFactor times a pause, because the runs between long pauses are long too.
+	quietFactor = 6
 
 	// A timer is late from minLateness. A pause counts as maxPause, so that one alone starves no node.
 	minLateness, maxPause = 20 * time.Millisecond, 800 * time.Millisecond
 	// lateAllowance is a share of the timers. It grows by usualWeight of the share that was late at least usualDelay ago, up to maxLateAllowance.
-	lateAllowance, usualWeight, maxLateAllowance, usualDelay = 0.25, 0.6, 0.4, 3 * time.Second
+	lateAllowance, usualWeight, maxLateAllowance, usualDelay = 0.28, 0.6, 0.4, 3 * time.Second
 	// stealAllowance is a share of the machine's time. That is a mean over all processors and varies little, so it has stealWeight.
-	stealAllowance, stealWeight = 0.42, 2
+	// Steal falls with the load, so a starved node is held, and another is Suspected, from suspectedSteal.
+	stealAllowance, suspectedSteal, stealWeight = 0.47, 0.36, 2
+	// A Sample.SiteDelay from maxSiteDelay adds queueRate a second to its score, and any other subtracts that.
+	maxSiteDelay, queueRate = 100 * time.Millisecond, 0.25
+	// Only load shows such a queue, so each relapse by one holds the node twice as long.
+	minQueueHold, maxQueueHold = 10 * time.Second, time.Minute
 	// A node is Suspected while suspectedShare of its timers have been late over about lateShareTime.
 	suspectedShare, lateShareTime = 0.22, 10 * time.Second
+	// It stays so for suspicionTime after any sign, and for probationTime after it has recovered, while its own work returns.
+	suspicionTime, probationTime = 2 * time.Second, 10 * time.Second
 	// A process that uses maxUtilization of its cores delays its timers itself.
 	maxUtilization, utilizationTime = 0.7, 500 * time.Millisecond
-	// A probe asks for probeShare of the cores that the node used over about usageTime before it was starved.
-	probeShare, usageTime = 0.9, 3 * time.Second
+	// A probe asks for probeFactor times the cores that the node used over about usageTime before it was starved, within maxUtilization.
+	probeFactor, usageTime = 1.2, 3 * time.Second
 	// That demand halves in demandHalfLife, since the work may have shrunk. A node that is starved
 	// again within relapseTime shows that it has not, and gets its earlier demand back.
 	demandHalfLife, relapseTime = 2 * time.Minute, 30 * time.Second
@@ -60,13 +69,20 @@ type Sample struct {
 	Cores   float64
 	// StealShare is the share of the machine's recent time that its hypervisor has withheld, or 0 if that is unknown.
 	StealShare float64
+	// SiteDelay is the wait in the node's own network path, which lacks CPU time first on some machines.
+	SiteDelay time.Duration
 }
 
 // Detector derives a Level from samples. It does no I/O. The zero value is ready to use.
 type Detector struct {
-	level                 Level
-	lateScore, stealScore score
-	lateShare             float64
+	level                             Level
+	lateScore, stealScore, queueScore score
+	// stealShare and cores are those of the last sample.
+	stealShare, cores float64
+	suspectedUntil    time.Duration
+	// queueHold is the least time from starvedAt to a probe.
+	queueHold time.Duration
+	lateShare float64
 	// nextUsualShare is lateShare as of usualAt, and usualShare its previous value.
 	usualShare, nextUsualShare float64
 	usualAt                    time.Duration
@@ -100,7 +116,8 @@ func (d *Detector) Update(now time.Duration, sample Sample) {
 	lateShare := lateTime.Seconds() / countedTime.Seconds()
 	addSample(&d.lateShare, lateShare, countedTime, lateShareTime)
 	d.lateScore.add(lateShare-min(lateAllowance+usualWeight*d.usualShare, maxLateAllowance), countedTime, d.level.IsAvoided())
-	d.stealScore.add(stealWeight*(sample.StealShare-stealAllowance), countedTime, d.level.IsAvoided())
+	d.scoreMachine(sample, countedTime)
+	d.probeAt = max(d.probeAt, now+quietFactor*lateTime)
 	if !d.level.IsAvoided() && d.getScore() < starvedScore/2 {
 		if addSample(&d.usualCores, cores, countedTime, usageTime); now >= d.usualAt+usualDelay {
 			d.usualShare, d.nextUsualShare, d.usualAt = d.nextUsualShare, d.lateShare, now
@@ -109,28 +126,52 @@ func (d *Detector) Update(now time.Duration, sample Sample) {
 	d.updateLevel(now)
 }
 
+// scoreMachine takes what sample says apart from its timer.
+func (d *Detector) scoreMachine(sample Sample, elapsed time.Duration) {
+	allowance, queueExcess := stealAllowance, -queueRate
+	if d.level.IsAvoided() {
+		allowance = suspectedSteal
+	}
+	if sample.SiteDelay >= maxSiteDelay {
+		queueExcess = queueRate
+	}
+	d.stealShare, d.cores = sample.StealShare, sample.Cores
+	d.stealScore.add(stealWeight*(sample.StealShare-allowance), elapsed, d.level.IsAvoided())
+	d.queueScore.add(queueExcess, elapsed, d.level.IsAvoided())
+}
+
 func addSample(average *float64, sample float64, elapsed, timeConstant time.Duration) {
 	*average += (sample - *average) * -math.Expm1(-elapsed.Seconds()/timeConstant.Seconds())
 }
 
-func (d *Detector) getScore() float64 { return max(d.lateScore.value, d.stealScore.value) }
+func (d *Detector) getScore() float64 {
+	return max(d.lateScore.value, d.stealScore.value, d.queueScore.value)
+}
 
 func (d *Detector) updateLevel(now time.Duration) {
 	switch value := d.getScore(); {
 	case value >= starvedScore && !d.level.IsAvoided():
-		if now > d.recoveredAt+relapseTime {
-			d.demandedCores = 0
-		}
-		d.level, d.starvedAt, d.demandedCores = Starved, now, max(d.demandedCores, d.usualCores)
+		d.startStarvation(now)
 	case value >= starvedScore, value >= starvedScore/2 && d.level == Starved:
 		d.level = Starved
 	case d.level.IsAvoided():
 		d.level = Recovering
-	case value >= starvedScore/2 || d.lateShare >= suspectedShare:
+	case value >= starvedScore/2 || d.lateShare >= suspectedShare || d.stealShare >= suspectedSteal:
+		d.level, d.suspectedUntil = Suspected, max(d.suspectedUntil, now+suspicionTime)
+	case now < d.suspectedUntil:
 		d.level = Suspected
 	default:
 		d.level = None
 	}
+}
+
+func (d *Detector) startStarvation(now time.Duration) {
+	if d.recoveredAt == 0 || now > d.recoveredAt+relapseTime {
+		d.demandedCores, d.queueHold = 0, 0
+	} else if d.queueScore.value >= starvedScore {
+		d.queueHold = min(max(2*d.queueHold, minQueueHold), maxQueueHold)
+	}
+	d.level, d.starvedAt, d.probeAt, d.demandedCores = Starved, now, now+d.queueHold, max(d.demandedCores, d.usualCores)
 }
 
 // StartProbe reports whether a probe is due. The process must then try to use cores for
@@ -140,13 +181,13 @@ func (d *Detector) StartProbe(now time.Duration) (cores float64, isDue bool) {
 		return 0, false
 	}
 	d.probeAt = now + probeInterval
-	return probeShare * d.demandedCores * math.Exp2(-(now-d.starvedAt).Seconds()/demandHalfLife.Seconds()), true
+	return min(probeFactor*d.demandedCores*math.Exp2(-(now-d.starvedAt).Seconds()/demandHalfLife.Seconds()), maxUtilization*d.cores), true
 }
 
 // Recover takes the success of a probe.
 func (d *Detector) Recover(now time.Duration) {
 	if d.level == Recovering {
-		d.level, d.recoveredAt, d.lateShare, d.nextUsualShare = None, now, d.usualShare, d.usualShare
-		d.updateLevel(now)
+		d.level, d.recoveredAt, d.lateShare, d.nextUsualShare = Suspected, now, d.usualShare, d.usualShare
+		d.suspectedUntil = now + probationTime
 	}
 }

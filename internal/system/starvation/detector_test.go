@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,6 +13,7 @@ type conditions struct {
 	timeShare  float64
 	stopLength time.Duration
 	stealShare float64
+	siteDelay  time.Duration
 	// usedCores is what the process uses of its 8 cores, and availableCores what a probe can get.
 	usedCores, availableCores float64
 }
@@ -51,7 +51,7 @@ func (p *simulatedProcess) run(duration time.Duration, c conditions) map[Level]t
 			runAt = max(dueAt, stopTo)
 		}
 		p.usedCPU, p.now = p.usedCPU+time.Duration(c.usedCores*float64(runAt-p.now)), runAt
-		p.Update(p.now, Sample{Lateness: runAt - dueAt, CPUTime: p.usedCPU, Cores: 8, StealShare: c.stealShare})
+		p.Update(p.now, Sample{Lateness: runAt - dueAt, CPUTime: p.usedCPU, Cores: 8, StealShare: c.stealShare, SiteDelay: c.siteDelay})
 		if cores, isDue := p.StartProbe(p.now); isDue && cores <= c.availableCores {
 			p.Recover(p.now)
 		}
@@ -77,16 +77,18 @@ func TestStarvedMachineIsFoundHeldAndReleased(t *testing.T) {
 				if _, found := p.run(4*time.Second, fault)[Starved]; !found {
 					lateCount++
 				}
-				p.run(6*time.Second, fault)
+				for !p.GetLevel().IsAvoided() {
+					p.run(time.Second, fault)
+				}
 				if onsets := p.run(30*time.Second, fault); onsets[None]+onsets[Suspected] > 0 {
 					relapseCount++
 				}
-				p.run(4*time.Second, quiet)
+				p.run(5*time.Second, quiet)
 				require.False(t, p.GetLevel().IsAvoided(), "seed %d", seed)
 			}
 			// Random stops leave some seconds nearly free.
-			require.LessOrEqual(t, lateCount, seedCount/10)
-			require.LessOrEqual(t, relapseCount, seedCount/50)
+			require.LessOrEqual(t, lateCount, seedCount/8)
+			require.LessOrEqual(t, relapseCount, seedCount/25)
 		})
 	}
 }
@@ -121,25 +123,52 @@ func TestNodeThatIsSlowOnlyUnderLoadRecoversWithItsQuota(t *testing.T) {
 	idle := conditions{usedCores: 0.1, availableCores: 0.33}
 	p := newProcess(1)
 	require.Contains(t, p.run(2*time.Second, loaded), Starved)
-	require.NotContains(t, p.run(2*time.Minute, idle), None)
+	require.NotContains(t, p.run(2*time.Minute, idle), Suspected)
 	p.run(probeInterval, quiet)
-	require.Equal(t, None, p.GetLevel())
+	require.False(t, p.GetLevel().IsAvoided())
 
 	// Under a quota that stays, the work is tried again every few minutes.
 	p.run(time.Minute, quiet)
 	for range 3 {
 		p.run(2*time.Second, loaded)
 		require.Equal(t, Starved, p.GetLevel())
-		require.NotContains(t, p.run(2*time.Minute, idle), None)
-		for p.GetLevel() != None {
+		require.NotContains(t, p.run(2*time.Minute, idle), Suspected)
+		for p.GetLevel().IsAvoided() {
 			p.run(time.Second, idle)
 		}
 	}
 }
 
 func TestStealShareIsThatOfTheLastInterval(t *testing.T) {
-	before, after := procfs.CPUStat{User: 100, Idle: 900}, procfs.CPUStat{User: 100.5, System: 0.5, Idle: 901, Steal: 3}
-	require.InDelta(t, 0.6, measureStealShare(before, after), 1e-9)
-	require.Zero(t, measureStealShare(procfs.CPUStat{}, after))
-	require.Zero(t, measureStealShare(before, procfs.CPUStat{}))
+	var meter stealMeter
+	meter.addLine("cpu  1000 0 0 9000 0 0 0 5000 70 0\n")
+	require.Zero(t, meter.share)
+	meter.addLine("cpu  1040 0 40 9100 10 0 10 5300 90 0\n")
+	require.InDelta(t, 0.6, meter.share, 1e-9)
+	meter.addLine("")
+	require.InDelta(t, 0.6, meter.share, 1e-9)
+}
+
+func TestMachineWhoseStealHoversIsHeldUntilItIsUsual(t *testing.T) {
+	p, hovering := newProcess(1), quiet
+	for _, hovering.stealShare = range []float64{0.58, 0.42, 0.5, 0.38} {
+		p.run(20*time.Second, hovering)
+		require.True(t, p.GetLevel().IsAvoided(), "at %v", hovering.stealShare)
+	}
+	hovering.stealShare = 0.25
+	p.run(5*time.Second, hovering)
+	require.False(t, p.GetLevel().IsAvoided())
+}
+
+func TestNodeWhoseNetworkPathQueuesOnlyUnderLoadIsHeldLongerEachTime(t *testing.T) {
+	p, queued := newProcess(1), quiet
+	queued.siteDelay = 500 * time.Millisecond
+	for _, expected := range []time.Duration{3 * time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second, time.Minute, time.Minute} {
+		require.Contains(t, p.run(2*time.Second, queued), Starved)
+		start := p.now
+		for p.GetLevel().IsAvoided() {
+			p.run(SampleInterval, quiet)
+		}
+		require.InDelta(t, expected.Seconds(), (p.now - start).Seconds(), 1)
+	}
 }

@@ -7,25 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/sobel-market/livedge/internal/system/threads"
 )
 
-const (
-	// Steal time is read every stealInterval, and only while minLateShare of the timers are late, because that takes 100 µs.
-	stealInterval, minLateShare = 500 * time.Millisecond, 0.002
-	// maxProbeThreadShare of the threads is the most that a probe asks for. They are few while the node has no work.
-	maxProbeThreadShare = 0.5
-)
+// maxProbeThreadShare of the threads is the most that a probe asks for. They are few while the node has no work.
+const maxProbeThreadShare = 0.5
 
 // Monitor connects a Detector to this process and its machine. Only one goroutine may call Update.
 type Monitor struct {
-	detector Detector
-	// stealShare was measured at stealReadAt, when the machine's times were processorTimes.
-	stealShare        float64
-	stealReadAt       time.Duration
-	processorTimes    procfs.CPUStat
+	detector          Detector
+	steal             stealMeter
 	hasProbeSucceeded atomic.Bool
 	// level and lateShare, in float64 bits, copy the detector's.
 	level     atomic.Uint32
@@ -38,15 +29,14 @@ func (m *Monitor) GetLevel() Level { return Level(m.level.Load()) }
 // GetLateShare returns Detector.GetLateShare.
 func (m *Monitor) GetLateShare() float64 { return math.Float64frombits(m.lateShare.Load()) }
 
-// Update takes the lateness of a timer with SampleInterval, in a process that may use cores.
-func (m *Monitor) Update(now, lateness time.Duration, cores float64) {
-	if m.detector.GetLateShare() < minLateShare {
-		m.stealShare, m.processorTimes = 0, procfs.CPUStat{}
-	} else if now >= m.stealReadAt+stealInterval {
-		times := readProcessorTimes()
-		m.stealShare, m.processorTimes, m.stealReadAt = measureStealShare(m.processorTimes, times), times, now
-	}
-	m.detector.Update(now, Sample{Lateness: lateness, CPUTime: threads.ReadCPUTime(), Cores: cores, StealShare: m.stealShare})
+// GetStealShare returns the last Sample.StealShare. Only the goroutine that calls Update may call it.
+func (m *Monitor) GetStealShare() float64 { return m.steal.share }
+
+// Update adds the CPU time and the steal time to sample, and takes it.
+func (m *Monitor) Update(now time.Duration, sample Sample) {
+	m.steal.update(now)
+	sample.CPUTime, sample.StealShare = threads.ReadCPUTime(), m.steal.share
+	m.detector.Update(now, sample)
 	if m.hasProbeSucceeded.Swap(false) {
 		m.detector.Recover(now)
 	}
@@ -55,24 +45,6 @@ func (m *Monitor) Update(now, lateness time.Duration, cores float64) {
 	}
 	m.level.Store(uint32(m.detector.GetLevel()))
 	m.lateShare.Store(math.Float64bits(m.detector.GetLateShare()))
-}
-
-// readProcessorTimes returns the zero value on a system without /proc/stat.
-func readProcessorTimes() procfs.CPUStat {
-	files, _ := procfs.NewDefaultFS()
-	statistics, _ := files.Stat()
-	return statistics.CPUTotal
-}
-
-// measureStealShare returns 0 if either argument is the zero value.
-func measureStealShare(before, after procfs.CPUStat) float64 {
-	sumTimes := func(t procfs.CPUStat) float64 {
-		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal
-	}
-	if sumTimes(before) == 0 || sumTimes(after) <= sumTimes(before) {
-		return 0
-	}
-	return (after.Steal - before.Steal) / (sumTimes(after) - sumTimes(before))
 }
 
 // runProbe reports whether the process gets cores for ProbeDuration. It yields to all other goroutines, and stops once it has that CPU time.

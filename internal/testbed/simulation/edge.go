@@ -61,7 +61,7 @@ func (e *edge) update() {
 	e.lag, e.nextLag = e.nextLag, 0
 	sample := admission.Sample{
 		Lag: e.lag, CPUUtilization: float64(n.used-e.usedAtUpdate) / float64(now-e.updatedAt) / getNominalCores(n.Node), ViewerCount: len(e.viewers),
-		Starvation: n.starvation.GetLevel(),
+		Starvation: n.starvation.GetLevel(), SiteDelay: n.siteDelay,
 	}
 	e.updatedAt, e.usedAtUpdate = now, n.used
 	var shows admission.ShowCounts
@@ -94,6 +94,7 @@ func (e *edge) update() {
 	e.hedge(now, condition == admission.Isolated)
 	e.controller.Update(now, sample)
 	e.pollNeighbors(now)
+	n.world.getSecond().ViewerCounts[n.Name] = len(e.viewers)
 	for len(e.viewers) > 0 && e.controller.MoveCount() > 0 {
 		target, found := e.controller.TakeMove()
 		if !found {

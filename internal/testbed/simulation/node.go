@@ -34,6 +34,7 @@ type node struct {
 	// lag is the recent delay of the node's timers.
 	lag            time.Duration
 	starvation     starvation.Detector
+	siteDelay      time.Duration
 	isFlushPending bool
 	// socketBytes is the buffer space of the datagrams that wait for the CPU.
 	socketBytes int
@@ -64,7 +65,14 @@ func (w *world) newNode(member cluster.Node) *node {
 // updateStarvation takes the lateness of a timer. A probe delays none of the node's other work.
 func (n *node) updateStarvation(lateness time.Duration) {
 	now := n.scheduler.now
-	n.starvation.Update(now, starvation.Sample{Lateness: lateness, CPUTime: n.used, Cores: getNominalCores(n.Node)})
+	var statuses []link.Status
+	for _, p := range n.peers {
+		if p.remote.node.Site == n.Site {
+			statuses = append(statuses, p.link.Status(now))
+		}
+	}
+	n.siteDelay = link.FindSharedDelay(statuses, n.Now())
+	n.starvation.Update(now, starvation.Sample{Lateness: lateness, SiteDelay: n.siteDelay, CPUTime: n.used, Cores: getNominalCores(n.Node)})
 	if cores, isDue := n.starvation.StartProbe(now); isDue && cores <= n.cores {
 		n.starvation.Recover(now)
 	}
@@ -123,7 +131,9 @@ func (n *node) Offer(name string, message link.Message) bool {
 	}
 	p := n.findPeer(name)
 	defer p.scheduleWake()
-	n.charge(messageCost / 2)
+	if n.charge(messageCost / 2); p.remote.node.edge != nil && message.Class != link.Control {
+		n.world.getSecond().ForwardedBytes[n.Name] += len(message.Header) + len(message.Payload)
+	}
 	return p.link.Offer(n.scheduler.now, message)
 }
 

@@ -33,6 +33,8 @@ type Second struct {
 	// SentBytes has what all links sent of each class, and OtherBytes their headers, acknowledgements and padding.
 	SentBytes  [link.ClassCount]uint64
 	OtherBytes uint64
+	// ForwardedBytes has the audio and video that each node sent to edge nodes, and ViewerCounts its viewers at the end.
+	ForwardedBytes, ViewerCounts map[string]int
 	// The fields below are those at the end of the second. Only links between running nodes shed or are silent.
 	LinkCount, SheddingLinkCount, SilentLinkCount int
 	// UnsavedPartCount is the number of parts that hosts have not had acknowledged.
@@ -49,7 +51,8 @@ type Second struct {
 func newResult(s *scenario.Scenario) *Result {
 	result := &Result{Seconds: make([]Second, (s.Duration+time.Second-1)/time.Second)}
 	for index := range result.Seconds {
-		result.Seconds[index].OutOfBudgetByRegion = map[string]int{}
+		second := &result.Seconds[index]
+		second.OutOfBudgetByRegion, second.ForwardedBytes, second.ViewerCounts = map[string]int{}, map[string]int{}, map[string]int{}
 	}
 	return result
 }

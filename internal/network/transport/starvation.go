@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/network/transport/link"
+	"github.com/sobel-market/livedge/internal/system/starvation"
+	"github.com/sobel-market/livedge/internal/system/threads"
+)
+
+// siteDelayInterval is the time between measurements of GetSiteDelay.
+const siteDelayInterval = 500 * time.Millisecond
+
+// starvationMonitor is the node's verdict on its machine. Only monitorLoad changes it.
+type starvationMonitor struct {
+	starvation.Monitor
+	// siteDelay is a time.Duration from siteDelayAt.
+	siteDelay   atomic.Int64
+	siteDelayAt time.Duration
+}
+
+// GetStarvation returns whether the machine withholds CPU time from this node. Its peers see it as PeerStatus.PeerStarvation.
+func (t *Transport) GetStarvation() starvation.Level { return t.load.starvation.GetLevel() }
+
+// GetSiteDelay returns link.FindSharedDelay for the other nodes of this node's site and role.
+func (t *Transport) GetSiteDelay() time.Duration {
+	return time.Duration(t.load.starvation.siteDelay.Load())
+}
+
+// updateStarvation takes the lateness of the timer of monitorLoad.
+func (t *Transport) updateStarvation(now, lateness time.Duration) {
+	m, previous := &t.load.starvation, t.GetStarvation()
+	if now >= m.siteDelayAt+siteDelayInterval {
+		m.siteDelay.Store(int64(t.measureSiteDelay()))
+		m.siteDelayAt = now
+	}
+	m.Update(now, starvation.Sample{Lateness: lateness, SiteDelay: t.GetSiteDelay(), Cores: cmp.Or(t.self.Capacity.CPUCores, float64(threads.GetLimit()))})
+	if level := t.GetStarvation(); level.IsAvoided() && !previous.IsAvoided() {
+		t.logger.Warn("the machine withholds CPU time, so work moves to other nodes",
+			"late_timer_share", m.GetLateShare(), "steal_share", m.GetStealShare(), "site_delay", t.GetSiteDelay())
+	} else if previous.IsAvoided() && !level.IsAvoided() {
+		t.logger.Info("the machine gives CPU time again")
+	}
+}
+
+// measureSiteDelay opens and watches no link.
+func (t *Transport) measureSiteDelay() time.Duration {
+	var statuses []PeerStatus
+	for _, node := range t.directory.Members().InSite(t.self.Role, t.self.Site) {
+		t.mutex.RLock()
+		p := t.peers[node.Name]
+		t.mutex.RUnlock()
+		if p != nil {
+			p.mutex.Lock()
+			statuses = append(statuses, p.getStatus(t.clock.Monotonic()))
+			p.mutex.Unlock()
+		}
+	}
+	return link.FindSharedDelay(statuses, t.Now())
+}

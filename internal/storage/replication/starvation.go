@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sobel-market/livedge/internal/system/starvation"
+)
+
+const (
+	// HandoverDelay is how long entries announce a planned handover. Players need it to grow their buffers for the pause.
+	HandoverDelay = 2200 * time.Millisecond
+	// plannedMoveRate limits, per second and node, the handovers from a starved node that still keeps up.
+	plannedMoveRate = 50
+)
+
+// observeStarvation takes the next NodeState.Starvation.
+func (m *Machine) observeStarvation(level starvation.Level) {
+	if previous := m.node.Starvation; level == starvation.Starved && previous != level {
+		m.starvedAt = m.now
+	} else if previous.IsAvoided() && !level.IsAvoided() {
+		// A probe has shown that the CPU time is back. Returning streams would stall if they found no chunks here.
+		m.cpu.capacity, m.unstreamedShare, m.batchedShare = 1, 0, 0
+	}
+}
+
+// isStarvedAndLate reports whether a starved node already delays viewers, so that its origins cannot wait for HandoverDelay.
+func (m *Machine) isStarvedAndLate() bool {
+	return m.node.Starvation == starvation.Starved && (m.node.Lag > 2*BusyLag || m.isOverloaded() || m.isShedding())
+}
+
+// selectStarvationMove is selectMove for a starved node.
+func (s *stream) selectStarvationMove() ([]*peer, *rate.Limiter) {
+	m, limiter := s.machine, s.machine.plannedMoves
+	if m.isStarvedAndLate() {
+		limiter = m.urgentMoves
+	} else if m.node.Starvation != starvation.Starved || m.now < m.starvedAt+HandoverDelay {
+		return nil, nil
+	}
+	// Where all machines lose time, a move gains nothing.
+	return slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.Starvation != starvation.None || other.isBusy() }), limiter
+}
