@@ -86,13 +86,13 @@ func (s *shard) receiveMessage(from string, message *replication.Message) {
 	if !service.senders[from] {
 		s.runExclusively(func() { service.senders[from] = true })
 	}
-	if !service.machine.HasStream(stream) && service.isKnownChannel(stream.Channel) {
-		s.runExclusively(func() { service.addStream(stream) })
-	}
 	if message.IsPromise() {
 		s.voterRevisions[stream.Channel] = max(s.voterRevisions[stream.Channel], message.GetRecordRevision())
 	}
-	service.machine.Receive(from, *message)
+	if !service.machine.Receive(from, *message) && service.isKnownChannel(stream.Channel) {
+		s.runExclusively(func() { service.addStream(stream) })
+		service.machine.Receive(from, *message)
+	}
 }
 
 func (s *Service) handleStreamingMessage(from string, header, payload []byte) {

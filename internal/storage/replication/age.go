@@ -46,7 +46,7 @@ func (m *Machine) ExpireWrite(write Write) {
 	// The index of a tentative record may since have got a younger entry of another term.
 	if write.Saved || s.log.getTerm(write.Index) == write.Term {
 		s.log.raiseFloor(write.Index + 1)
-	} else if pending := s.log.pending[write.Slot]; pending != nil && pending.hasSameContent(&write.Record) && s.log.mayExpire(pending) {
-		delete(s.log.pending, write.Slot)
+	} else if pending := s.log.pending.get(write.Slot); pending != nil && pending.hasSameContent(&write.Record) && s.log.mayExpire(pending) {
+		s.log.pending.delete(write.Slot)
 	}
 }

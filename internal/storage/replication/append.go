@@ -20,7 +20,7 @@ func (s *stream) appendMedia(record Record) bool {
 	if record.Index+liveMediaWindow < origin.nextIndex || record.IsBacklog() {
 		record.Rank = RankBackground
 	}
-	hasRoom := !record.HasVideo() || len(s.log.pending) < backlogLimit+max(record.Track.Rendition(), 0)*backlogLimit/2
+	hasRoom := !record.HasVideo() || s.log.pending.len() < backlogLimit+max(record.Track.Rendition(), 0)*backlogLimit/2
 	if hasRoom && s.proposeMedia(record) {
 		return true
 	}
@@ -37,7 +37,7 @@ func (s *stream) appendMedia(record Record) bool {
 // proposeMedia returns false if record must wait for repair, for other inspections or for the disk.
 func (s *stream) proposeMedia(record Record) bool {
 	origin := s.origin
-	if pending := s.log.pending[record.Slot]; record.Index < s.log.floor || s.log.isSaved(record.Slot) || pending != nil && (pending.Saved || s.isProposal(pending)) {
+	if pending := s.log.pending.get(record.Slot); record.Index < s.log.floor || s.log.isSaved(record.Slot) || pending != nil && (pending.Saved || s.isProposal(pending)) {
 		return true
 	}
 	if savedIndex := origin.getSavedIndex(); record.Index >= savedIndex {
@@ -54,7 +54,7 @@ func (s *stream) proposeMedia(record Record) bool {
 		s.scheduleRepair(0)
 		return s.isLost(Slot{Index: record.Index})
 	case record.Index < origin.firstOwnIndex:
-		return s.inspect(record.Slot, &record)
+		return s.inspect(record.Slot, new(record))
 	}
 	return s.propose(record)
 }
@@ -79,5 +79,5 @@ func (s *stream) retryDeferred() {
 func (s *stream) hasRoomForResend() bool {
 	m := s.machine
 	return !m.declinesLeadership() && !m.node.DiskBehind && m.deferredBytes.Load() < maxDeferredBytes/2 && len(s.origin.deferred)+len(s.origin.unsaved) == 0 &&
-		len(s.log.pending) < backlogLimit/2 && !slices.ContainsFunc(s.log.listGaps(ResendWindow), func(slot Slot) bool { return !s.isLost(slot) })
+		s.log.pending.len() < backlogLimit/2 && !slices.ContainsFunc(s.log.listGaps(ResendWindow), func(slot Slot) bool { return !s.isLost(slot) })
 }

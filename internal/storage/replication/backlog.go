@@ -26,7 +26,7 @@ type inspection struct {
 // sweepPending discards the tentative records that can never be saved, and queues
 // the others for another attempt.
 func (s *stream) sweepPending() {
-	if len(s.log.pending) == 0 || len(s.overdue) > 0 {
+	if s.log.pending.len() == 0 || len(s.overdue) > 0 {
 		return
 	}
 	slots := s.log.listPending(func(pending *pendingRecord) bool {
@@ -36,7 +36,7 @@ func (s *stream) sweepPending() {
 	var overdue []Slot
 	// Each entry that proves to be saved gives the term of the one before it.
 	for _, slot := range slices.Backward(slots) {
-		pending := s.log.pending[slot]
+		pending := s.log.pending.get(slot)
 		switch term := s.log.getTerm(slot.Index); {
 		case term == pending.Term && slot.IsEntry():
 			record := pending.Record
@@ -46,7 +46,7 @@ func (s *stream) sweepPending() {
 			s.saveUncommitted(pending)
 		case term != 0 && term != pending.Term, s.ambiguous && s.isRepaired(), s.isLost(slot) && !s.isProposal(pending),
 			term == 0 && s.isLost(Slot{Index: slot.Index}):
-			delete(s.log.pending, slot)
+			s.log.pending.delete(slot)
 		case term != 0 && !s.ambiguous:
 			overdue = append(overdue, slot)
 		}
@@ -74,7 +74,7 @@ func (s *stream) sendBacklog() {
 	defer s.machine.budgetMutex.Unlock()
 	now := s.machine.now
 	for ; len(s.overdue) > 0; s.overdue = s.overdue[1:] {
-		pending := s.log.pending[s.overdue[0]]
+		pending := s.log.pending.get(s.overdue[0])
 		if pending == nil || pending.Saved || !pending.flushed || pending.retryAt > now {
 			continue
 		}
@@ -127,7 +127,7 @@ func (s *stream) selectBacklogPeer(pending *pendingRecord) *peer {
 
 func (s *stream) handleOffer(from *peer, message *Message) {
 	slot := message.slot
-	switch pending := s.log.pending[slot]; {
+	switch pending := s.log.pending.get(slot); {
 	case s.log.isSaved(slot):
 		s.sendCopy(from, slot, 0)
 	case s.isLeading() && !slot.IsEntry() && (pending == nil || !pending.Saved && !s.isProposal(pending)):
@@ -196,7 +196,7 @@ func (s *stream) handleReport(from *peer, message *Message) {
 
 // finishInspection proposes the quorum's copy of the highest epoch, or else the appended content.
 func (s *stream) finishInspection(slot Slot, state *inspection) {
-	pending, term := s.log.pending[slot], s.log.getTerm(slot.Index)
+	pending, term := s.log.pending.get(slot), s.log.getTerm(slot.Index)
 	if s.log.isSaved(slot) || pending != nil && (pending.Saved || s.isProposal(pending)) {
 		delete(s.origin.inspections, slot)
 		return
@@ -208,7 +208,7 @@ func (s *stream) finishInspection(slot Slot, state *inspection) {
 	if len(state.deficientPeers) > 1 || len(state.deficientPeers) > 0 && s.isLost(slot) {
 		// The slot may have been saved and is gone. It must stay empty.
 		delete(s.origin.inspections, slot)
-		delete(s.log.pending, slot)
+		s.log.pending.delete(slot)
 		return
 	} else if quorumSize < 2 {
 		return

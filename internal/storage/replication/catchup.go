@@ -185,7 +185,7 @@ func (s *stream) finishCatchUp(histories []*Message) {
 		s.tickCatchUp()
 		return
 	}
-	for _, pending := range s.log.pending {
+	for _, pending := range s.log.pending.all() {
 		if pending.IsEntry() && !pending.flushed {
 			return
 		}

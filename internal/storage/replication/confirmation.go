@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -17,10 +16,10 @@ const (
 // confirmationState holds back the slots that only this disk is known to mark as saved. If that
 // disk were lost and the stream sealed, nothing would show that the origin's tentative copy was saved.
 type confirmationState struct {
-	unconfirmed map[Slot]*unconfirmedRecord
+	unconfirmed slotMap[*unconfirmedRecord]
 	// markedElsewhere has the live slots that a peer has marked before this replica. The value is the
 	// hash of the content if two peers have, and otherwise 0.
-	markedElsewhere map[Slot]uint64
+	markedElsewhere slotMap[uint64]
 	// hasConfirmedTop is true once this process has confirmed an entry at the end of the log. A restart forgets which slots were unconfirmed.
 	hasConfirmedTop bool
 }
@@ -32,20 +31,16 @@ type unconfirmedRecord struct {
 	copyRequestCount int
 }
 
-func newConfirmationState() confirmationState {
-	return confirmationState{unconfirmed: map[Slot]*unconfirmedRecord{}, markedElsewhere: map[Slot]uint64{}}
-}
-
 // onMarked tells the peers of a record that has been flushed as saved, and announces it if a peer has marked it too.
 func (s *stream) onMarked(record Record) {
-	_, isMarkedElsewhere := s.markedElsewhere[record.Slot]
-	delete(s.markedElsewhere, record.Slot)
+	_, isMarkedElsewhere := s.markedElsewhere.find(record.Slot)
+	s.markedElsewhere.delete(record.Slot)
 	notice := Message{kind: typeMarked, slots: []Slot{record.Slot}}
 	if record.Payload = nil; isMarkedElsewhere || record.isMarkedElsewhere {
 		notice.nonce = record.Hash
 		s.announceConfirmed(record)
 	} else {
-		s.unconfirmed[record.Slot] = &unconfirmedRecord{Record: record, requestAt: s.machine.now + s.getQuorumRoundTrip() + confirmationTimeout}
+		s.unconfirmed.set(record.Slot, &unconfirmedRecord{Record: record, requestAt: s.machine.now + s.getQuorumRoundTrip() + confirmationTimeout})
 	}
 	if record.IsCopy && !s.log.isLive(record.Index) {
 		return
@@ -71,24 +66,27 @@ func (s *stream) announceConfirmed(record Record) {
 func (s *stream) handleMarked(from *peer, message *Message) {
 	var marked, absent []Slot
 	isSecondMark := s.hasOtherReplicaIndex(from)
+	listsMarked, listsAbsent := message.hasFlag(flagIncomplete), message.hasFlag(flagLost) || s.ambiguous
 	for _, slot := range message.slots {
-		if waiting := s.unconfirmed[slot]; waiting != nil && isSecondMark {
-			delete(s.unconfirmed, slot)
+		if waiting := s.unconfirmed.get(slot); waiting != nil && isSecondMark {
+			s.unconfirmed.delete(slot)
 			s.announceConfirmed(waiting.Record)
 		}
 		if s.log.isSaved(slot) {
-			marked = append(marked, slot)
+			if listsMarked {
+				marked = append(marked, slot)
+			}
 			continue
 		}
-		if pending := s.log.pending[slot]; pending == nil || !pending.Saved {
+		if pending := s.log.pending.get(slot); listsAbsent && (pending == nil || !pending.Saved) {
 			absent = append(absent, slot)
 		}
 		if s.log.isLive(slot.Index) && isSecondMark {
-			s.markedElsewhere[slot] = max(s.markedElsewhere[slot], message.nonce)
+			s.markedElsewhere.set(slot, max(s.markedElsewhere.get(slot), message.nonce))
 			s.reportSavedElsewhere(slot)
 		}
 	}
-	if message.hasFlag(flagIncomplete) && len(marked) > 0 {
+	if len(marked) > 0 {
 		s.send(from, Message{kind: typeMarked, slots: marked})
 	}
 	if (message.hasFlag(flagLost) || s.ambiguous && s.isRepaired()) && len(absent) > 0 {
@@ -99,24 +97,26 @@ func (s *stream) handleMarked(from *peer, message *Message) {
 // reportSavedElsewhere reports a slot that both peers have marked while it waits
 // for this node's disk, so that a slow disk does not hold up the relays.
 func (s *stream) reportSavedElsewhere(slot Slot) {
-	if pending := s.log.pending[slot]; pending != nil && pending.Saved && pending.Hash == s.markedElsewhere[slot] {
+	if pending := s.log.pending.get(slot); pending != nil && pending.Saved && pending.Hash == s.markedElsewhere.get(slot) {
 		s.machine.effects.OnSaved(s.id, pending.Record)
 	}
 }
 
 // requestConfirmations asks the peers about the slots whose typeMarked is overdue.
 func (s *stream) requestConfirmations() {
-	if len(s.markedElsewhere)+len(s.unconfirmed) == 0 {
+	if s.markedElsewhere.len()+s.unconfirmed.len() == 0 {
 		return
 	}
-	maps.DeleteFunc(s.markedElsewhere, func(slot Slot, _ uint64) bool {
+	for slot := range s.markedElsewhere.all() {
 		// The live window of a replica whose disk takes no entries does not advance.
-		return !s.log.isLive(slot.Index) || len(s.markedElsewhere) > LiveWindow*media.TrackCount
-	})
+		if !s.log.isLive(slot.Index) || s.markedElsewhere.len() > LiveWindow*media.TrackCount {
+			s.markedElsewhere.delete(slot)
+		}
+	}
 	var overdue []Slot
-	for slot, waiting := range s.unconfirmed {
+	for slot, waiting := range s.unconfirmed.all() {
 		if !s.log.isSaved(slot) {
-			delete(s.unconfirmed, slot)
+			s.unconfirmed.delete(slot)
 		} else if waiting.requestAt <= s.machine.now {
 			overdue = append(overdue, slot)
 		}
@@ -127,8 +127,8 @@ func (s *stream) requestConfirmations() {
 	slices.SortFunc(overdue, compareSlots)
 	hasSilentPeer := slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent })
 	for _, slot := range overdue {
-		if s.unconfirmed[slot].requestAt = s.machine.now + confirmationRetryInterval; hasSilentPeer {
-			s.unconfirmed[slot].copyRequestCount++
+		if s.unconfirmed.get(slot).requestAt = s.machine.now + confirmationRetryInterval; hasSilentPeer {
+			s.unconfirmed.get(slot).copyRequestCount++
 		}
 	}
 	s.broadcast(Message{kind: typeMarked, flags: flagIncomplete | selectFlag(hasSilentPeer, flagLost), slots: overdue})
@@ -137,7 +137,7 @@ func (s *stream) requestConfirmations() {
 // IsUnconfirmed reports whether no second disk is known to mark a saved slot. No host may be told of such a slot.
 func (m *Machine) IsUnconfirmed(id StreamID, slot Slot) bool {
 	s := m.streams[id]
-	return s != nil && s.unconfirmed[slot] != nil
+	return s != nil && s.unconfirmed.get(slot) != nil
 }
 
 // IsProvisional reports whether a saved slot may be marked on this disk alone, and so be lost with it.
@@ -151,5 +151,5 @@ func (m *Machine) IsProvisional(id StreamID, slot Slot) bool {
 // acknowledged its host, so the wait ends if no peer answers, or if the one that does has not copied the slot on request.
 func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	s := m.streams[id]
-	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed[slot].copyRequestCount < 2
+	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed.get(slot).copyRequestCount < 2
 }

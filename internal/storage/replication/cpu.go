@@ -66,12 +66,14 @@ func (m *Machine) takeCounts(counts *partCounts) {
 	m.rankCount, *counts = max(m.rankCount, counts.rankCount), partCounts{}
 }
 
-// measureStreams sums what the node's decisions need of all streams, because no stream may read another between ticks.
+// measureStreams lists the streams that are awake. It sums what the node's decisions need of them, because no stream may read another between ticks.
 func (m *Machine) measureStreams() {
-	m.totalWeight = 0
+	m.totalWeight, m.awake = 0, m.awake[:0]
 	for _, s := range m.order {
-		m.takeCounts(&s.counts)
-		m.totalWeight += s.getWeight()
+		if m.now >= s.sleepsUntil {
+			m.takeCounts(&s.counts)
+			m.totalWeight, m.awake = m.totalWeight+s.getWeight(), append(m.awake, s)
+		}
 	}
 }
 

@@ -35,7 +35,8 @@ func newLoadedNode() *loadedNode {
 		id := StreamID{Channel: fmt.Sprint("ch", number)}
 		n.machine.Configure(id, Config{Replicas: []string{"a", "b", "c"}}, true)
 		s := n.machine.streams[id]
-		s.promised, s.log.recent, s.follower.probeAt = s.config.getNextEpoch(0, "b"), []Record{{Size: 1}}, time.Hour
+		s.promised, s.follower.probeAt = s.config.getNextEpoch(0, "b"), time.Hour
+		s.log.setRecent([]Record{{Size: 1}})
 	}
 	return n
 }
@@ -225,9 +226,9 @@ func TestHostGetsCreditAtTheTransferRateUnlessItsBacklogWaits(t *testing.T) {
 
 	n.run(timerInterval, 0.7, false)
 	record := Record{Slot: Slot{Track: media.TrackVideoBacklog}, Epoch: s.promised, Size: maxUnsavedBacklogBytes, Rank: RankBackground}
-	s.log.pending[record.Slot] = &pendingRecord{Record: record}
+	s.log.pending.set(record.Slot, &pendingRecord{Record: record})
 	require.Zero(t, n.machine.TakeBacklogCredit(s.id, 1000))
-	delete(s.log.pending, record.Slot)
+	s.log.pending.delete(record.Slot)
 	require.Equal(t, 1000, n.machine.TakeBacklogCredit(s.id, 1000))
 }
 

@@ -49,7 +49,7 @@ func (s *stream) hasUnsavedBacklog(isCounted func(Slot) bool) bool {
 		return true
 	}
 	byteCount := 0
-	for _, pending := range s.log.pending {
+	for _, pending := range s.log.pending.all() {
 		if isCounted(pending.Slot) && s.isProposal(pending) && (pending.Rank == RankBackground || s.machine.now > pending.writtenAt+liveSaveTimeout) {
 			if byteCount += pending.Size; byteCount >= maxUnsavedBacklogBytes {
 				return true

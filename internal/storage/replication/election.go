@@ -89,7 +89,7 @@ func (s *stream) findLiveOriginPeer() *peer {
 
 // needsOrigin reports whether a show is running or a tentative slot is undecided.
 func (s *stream) needsOrigin() bool {
-	return len(s.log.pending) > 0 || len(s.log.recent) > 0 && !s.log.recent[len(s.log.recent)-1].EndsShow
+	return s.log.pending.len() > 0 || s.log.hasShow
 }
 
 func (s *stream) requestOrigin() {
@@ -339,7 +339,7 @@ func (s *stream) finishHandOver(hasJustSaved bool) {
 		return
 	}
 	for track := range media.Track(media.TrackCount) {
-		hasJustSaved = hasJustSaved && s.log.pending[Slot{s.origin.nextIndex - 1, track}] == nil
+		hasJustSaved = hasJustSaved && s.log.pending.get(Slot{s.origin.nextIndex - 1, track}) == nil
 	}
 	if hasJustSaved || s.machine.now >= request.receivedAt+handOverTimeout {
 		s.promise(request)

@@ -36,7 +36,7 @@ func (s *stream) requestSeals() {
 // Seal ends a stream that has lost its quorum, if enough nodes answer to make it Status.Fenced.
 // Two silent nodes may be saving on the other side of a partition, so their stream is left as it is.
 func (m *Machine) Seal(id StreamID) {
-	s := m.streams[id]
+	s := m.wakeStream(id)
 	if s == nil || !s.hasLostQuorum() || s.delaySeal() {
 		return
 	}

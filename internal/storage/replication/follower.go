@@ -86,7 +86,7 @@ func (s *stream) accept(record Record) bool {
 		s.sendAcknowledgement(record.Slot)
 		return true
 	}
-	if record.IsEntry() && record.Index > s.log.getNextIndex() && s.log.pending[Slot{Index: record.Index - 1}] == nil {
+	if record.IsEntry() && record.Index > s.log.getNextIndex() && s.log.pending.get(Slot{Index: record.Index - 1}) == nil {
 		s.scheduleRepair(0)
 	}
 	record.Saved = true
@@ -94,7 +94,7 @@ func (s *stream) accept(record Record) bool {
 		// An entry stays parked so that it is stored before the entries after it.
 		return !record.IsEntry()
 	}
-	if s.log.pending[record.Slot] != nil {
+	if s.log.pending.get(record.Slot) != nil {
 		s.follower.unacknowledged = append(s.follower.unacknowledged, record.Slot)
 	}
 	s.reportSavedElsewhere(record.Slot)

@@ -64,7 +64,7 @@ func (l *slotLog) describeHistory() []span {
 			}
 		}
 	}
-	for _, pending := range l.pending {
+	for _, pending := range l.pending.all() {
 		if record := pending.export(); record.Saved || !record.IsEntry() {
 			spans = append(spans, describeRecord(&record))
 		}
@@ -77,7 +77,7 @@ func (l *slotLog) lacks(source *span, slot Slot) bool {
 	if slot.Index < l.floor || l.isSaved(slot) {
 		return false
 	}
-	if pending := l.pending[slot]; pending != nil && pending.flushed && (pending.Saved || pending.Epoch >= source.epoch) {
+	if pending := l.pending.get(slot); pending != nil && pending.flushed && (pending.Saved || pending.Epoch >= source.epoch) {
 		return false
 	}
 	// A tentative copy under another entry than the saved one was never saved.
@@ -117,17 +117,17 @@ func (l *slotLog) setDamaged(slot Slot) {
 	lost := Record{Slot: slot, Saved: true}
 	if l.isSaved(slot) {
 		l.getBlock(slot.Index).saved[slot.Index%blockSize] &^= 1 << slot.Track
-	} else if pending := l.pending[slot]; pending != nil {
+	} else if pending := l.pending.get(slot); pending != nil {
 		lost = pending.export()
 	}
-	delete(l.pending, slot)
+	l.pending.delete(slot)
 	l.missing = mergeSpans(append(l.missing, describeRecord(&lost)))
 }
 
 // requireSavedCopies makes the slots that no origin will decide missing until a saved copy is found:
 // the tentative entries before the top, and in a sealed stream every tentative or missing slot.
 func (l *slotLog) requireSavedCopies(isSealed bool) {
-	for slot := range l.pending {
+	for slot := range l.pending.all() {
 		if isSealed || slot.IsEntry() && slot.Index < l.getNextIndex() {
 			l.missing = append(l.missing, span{first: slot, count: 1, epoch: savedEpoch})
 		}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -61,10 +60,15 @@ type slotLog struct {
 	// floor is the first index that retention has not removed.
 	floor   uint64
 	blocks  []*block // ascending
-	pending map[Slot]*pendingRecord
+	pending slotMap[*pendingRecord]
 	// recent has the saved entries in the live window, ascending. Its last
 	// element, the top, outlives retention, because the stream continues from it.
 	recent []Record
+	// nextIndex follows the top, and hasShow is true if that does not end a show. lastBlock is the last of blocks, or nil,
+	// and lastBlockNumber its number. These copies save cache misses.
+	nextIndex, lastBlockNumber uint64
+	hasShow                    bool
+	lastBlock                  *block
 	// missing has what the replica's replica index may have accepted before its catch-up, and the
 	// damaged slots. It may still list slots that have been copied since.
 	missing []span
@@ -75,7 +79,7 @@ type slotLog struct {
 
 func newSlotLog(generation uint32) slotLog {
 	firstIndex := media.FirstIndex(generation)
-	return slotLog{firstIndex: firstIndex, floor: firstIndex, pending: map[Slot]*pendingRecord{}}
+	return slotLog{firstIndex: firstIndex, floor: firstIndex, nextIndex: firstIndex}
 }
 
 // getTop returns the last saved entry, or the zero Record.
@@ -87,19 +91,26 @@ func (l *slotLog) getTop() Record {
 }
 
 // getNextIndex returns the index after the last saved entry.
-func (l *slotLog) getNextIndex() uint64 {
-	if len(l.recent) == 0 {
-		return l.firstIndex
+func (l *slotLog) getNextIndex() uint64 { return l.nextIndex }
+
+// setRecent replaces l.recent, and what follows from its top.
+func (l *slotLog) setRecent(recent []Record) {
+	if l.recent, l.nextIndex, l.hasShow = recent, l.firstIndex, false; len(recent) > 0 {
+		top := &recent[len(recent)-1]
+		l.nextIndex, l.hasShow = top.Index+1, !top.EndsShow
 	}
-	return l.recent[len(l.recent)-1].Index + 1
+}
+
+func (l *slotLog) setBlocks(blocks []*block) {
+	if l.blocks, l.lastBlock = blocks, nil; len(blocks) > 0 {
+		l.lastBlock = blocks[len(blocks)-1]
+		l.lastBlockNumber = l.lastBlock.number
+	}
 }
 
 func (l *slotLog) isLive(index uint64) bool { return index+LiveWindow >= l.getNextIndex() }
 
 func (l *slotLog) searchBlock(index uint64) (position int, found bool) {
-	if last := len(l.blocks) - 1; last >= 0 && l.blocks[last].number == index/blockSize {
-		return last, true
-	}
 	return slices.BinarySearchFunc(l.blocks, index/blockSize, func(b *block, number uint64) int { return cmp.Compare(b.number, number) })
 }
 
@@ -107,17 +118,20 @@ func (l *slotLog) searchBlock(index uint64) (position int, found bool) {
 var emptyBlock block
 
 func (l *slotLog) getBlock(index uint64) *block {
-	if position, found := l.searchBlock(index); found {
+	if l.lastBlock != nil && l.lastBlockNumber == index/blockSize {
+		return l.lastBlock
+	} else if position, found := l.searchBlock(index); found {
 		return l.blocks[position]
 	}
 	return &emptyBlock
 }
 
 func (l *slotLog) getOrAddBlock(index uint64) *block {
-	position, found := l.searchBlock(index)
-	if !found {
-		l.blocks = slices.Insert(l.blocks, position, &block{number: index / blockSize})
+	if known := l.getBlock(index); known != &emptyBlock {
+		return known
 	}
+	position, _ := l.searchBlock(index)
+	l.setBlocks(slices.Insert(l.blocks, position, &block{number: index / blockSize}))
 	return l.blocks[position]
 }
 
@@ -128,8 +142,8 @@ func (l *slotLog) isSaved(slot Slot) bool {
 
 // getTerm returns the term of the saved entry at index, or 0 if it is unknown.
 func (l *slotLog) getTerm(index uint64) uint64 {
-	if top := l.getTop(); len(l.recent) > 0 && top.Index == index {
-		return top.Term
+	if len(l.recent) > 0 && index+1 == l.nextIndex {
+		return l.recent[len(l.recent)-1].Term
 	}
 	return uint64(l.getBlock(index).terms[index%blockSize])
 }
@@ -145,14 +159,17 @@ func (l *slotLog) setTerms(record *Record) {
 
 // setSaved moves a slot from pending to saved.
 func (l *slotLog) setSaved(record Record) {
-	delete(l.pending, record.Slot)
+	l.pending.delete(record.Slot)
 	l.getOrAddBlock(record.Index).saved[record.Index%blockSize] |= 1 << record.Track
 	if !record.IsEntry() || !l.isLive(record.Index) {
 		return
 	}
-	position, found := slices.BinarySearchFunc(l.recent, record.Index, func(r Record, index uint64) int { return cmp.Compare(r.Index, index) })
+	position, found := len(l.recent), false
+	if record.Index < l.nextIndex {
+		position, found = slices.BinarySearchFunc(l.recent, record.Index, func(r Record, index uint64) int { return cmp.Compare(r.Index, index) })
+	}
 	if record.Rank = 0; !found {
-		l.recent = slices.Insert(l.recent, position, record)
+		l.setRecent(slices.Insert(l.recent, position, record))
 	}
 	for !l.isLive(l.recent[0].Index) {
 		l.recent[0] = Record{}
@@ -165,7 +182,7 @@ func (l *slotLog) exportSlot(slot Slot) []Record {
 	if l.isSaved(slot) {
 		return []Record{{Slot: slot, Saved: true}}
 	}
-	if pending := l.pending[slot]; pending != nil {
+	if pending := l.pending.get(slot); pending != nil {
 		return []Record{pending.export()}
 	}
 	return nil
@@ -180,7 +197,7 @@ func (l *slotLog) exportTail(gaps []Slot, fromIndex uint64) []Record {
 		}
 	}
 	for _, slot := range l.listPending(func(pending *pendingRecord) bool { return pending.IsEntry() }) {
-		records = append(records, l.pending[slot].export())
+		records = append(records, l.pending.get(slot).export())
 	}
 	return records
 }
@@ -188,7 +205,7 @@ func (l *slotLog) exportTail(gaps []Slot, fromIndex uint64) []Record {
 // listPending returns the pending slots that match, in ascending order.
 func (l *slotLog) listPending(matches func(*pendingRecord) bool) []Slot {
 	var slots []Slot
-	for slot, pending := range l.pending {
+	for slot, pending := range l.pending.all() {
 		if matches(pending) {
 			slots = append(slots, slot)
 		}
@@ -199,7 +216,7 @@ func (l *slotLog) listPending(matches func(*pendingRecord) bool) []Slot {
 
 // countUndecided returns the number of pending slots that may yet be saved.
 func (l *slotLog) countUndecided() (count int) {
-	for _, pending := range l.pending {
+	for _, pending := range l.pending.all() {
 		if !pending.isUndetermined {
 			count++
 		}
@@ -245,9 +262,11 @@ func (l *slotLog) expire(cutoff int64) {
 	// The floor stops at the last expired slot, since repair may yet fill the gap after it.
 	l.floor = max(l.floor, l.findOlderEnd(cutoff))
 	l.forgetBelowFloor()
-	maps.DeleteFunc(l.pending, func(slot Slot, pending *pendingRecord) bool {
-		return (pending.Time < cutoff || slot.Index < l.floor) && l.mayExpire(pending)
-	})
+	for slot, pending := range l.pending.all() {
+		if (pending.Time < cutoff || slot.Index < l.floor) && l.mayExpire(pending) {
+			l.pending.delete(slot)
+		}
+	}
 }
 
 func (l *slotLog) mayExpire(pending *pendingRecord) bool {
@@ -265,7 +284,7 @@ func (l *slotLog) raiseFloor(index uint64) {
 func (l *slotLog) forgetBelowFloor() {
 	for len(l.blocks) > 0 && l.blocks[0].number < l.floor/blockSize {
 		l.blocks[0] = nil
-		l.blocks = l.blocks[1:]
+		l.setBlocks(l.blocks[1:])
 	}
 	if position, found := l.searchBlock(l.floor); found {
 		clear(l.blocks[position].saved[:l.floor%blockSize])

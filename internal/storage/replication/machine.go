@@ -39,6 +39,8 @@ const (
 	sweepInterval      = 500 * time.Millisecond
 	// timerInterval is how often the streams' timers are checked. A peer's failure is acted on at once.
 	timerInterval = 100 * time.Millisecond
+	// idleTimerInterval replaces it for a stream that is idle, until its next input.
+	idleTimerInterval = time.Second
 )
 
 // Machine is the state of one node's replicas. Calls that name one stream, other than Restore, Configure
@@ -60,13 +62,17 @@ type Machine struct {
 	// peersMutex likewise guards the map peers. It may be acquired while budgetMutex is held.
 	peersMutex sync.Mutex
 	peers      map[string]*peer
-	streams    map[StreamID]*stream
+	// replicaLists has the results of internReplicas.
+	replicaLists sync.Map
+	streams      map[StreamID]*stream
 	// firstGenerations has a lower bound of the generations in streams, for each of their channels.
 	firstGenerations map[string]uint32
 	// otherNodes has every other regional node of the cluster.
 	otherNodes []*peer
 	// order has the streams in a deterministic order.
 	order []*stream
+	// awake has those that the current Tick checks.
+	awake []*stream
 }
 
 // NewMachine returns the machine of the node called self. The seed must differ
@@ -81,7 +87,7 @@ func NewMachine(self string, seed uint64, effects Effects) *Machine {
 func (m *Machine) getOrAddStream(id StreamID) *stream {
 	if m.streams[id] == nil {
 		m.streams[id] = &stream{
-			machine: m, id: id, log: newSlotLog(id.Generation), confirmationState: newConfirmationState(), sweepAt: m.now + m.drawDelay(sweepInterval),
+			machine: m, id: id, log: newSlotLog(id.Generation), sweepAt: m.now + m.drawDelay(sweepInterval),
 		}
 		m.order = append(m.order, m.streams[id])
 		if first, found := m.firstGenerations[id.Channel]; !found || id.Generation < first {
@@ -101,6 +107,15 @@ func (s *lockedSource) Uint64() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.source.Uint64()
+}
+
+// wakeStream returns the stream for an input that may start a timer, or nil if it is unknown.
+func (m *Machine) wakeStream(id StreamID) *stream {
+	s := m.streams[id]
+	if s != nil {
+		s.wake()
+	}
+	return s
 }
 
 func (m *Machine) drawDelay(limit time.Duration) time.Duration {
@@ -123,7 +138,9 @@ func (m *Machine) FinishRestore(load func(media.PartKey) []byte) {
 // isNew asserts that the stream was created after this process started, so no
 // earlier process can have promised or accepted anything for it.
 func (m *Machine) Configure(id StreamID, config Config, isNew bool) {
-	m.getOrAddStream(id).configure(config, isNew)
+	s := m.getOrAddStream(id)
+	s.wake()
+	s.configure(config, isNew)
 }
 
 // RemoveBefore forgets the earlier generations of the channel of first, which will never be used again.
@@ -162,10 +179,14 @@ func (m *Machine) Tick(now time.Duration) {
 		maps.DeleteFunc(other.fetches, isOverdue)
 	}
 	// The random start shares the transfer windows between the streams.
-	start := m.random.IntN(len(m.order) + 1)
-	for offset := range m.order {
-		m.order[(start+offset)%len(m.order)].tick()
+	start := m.random.IntN(len(m.awake) + 1)
+	for offset := range m.awake {
+		s := m.awake[(start+offset)%len(m.awake)]
+		if s.tick(); s.isIdle() {
+			s.sleepsUntil = now + idleTimerInterval
+		}
 	}
+	clear(m.awake)
 }
 
 // Expire forgets the slots that were created before cutoff, in Unix milliseconds.
@@ -176,16 +197,18 @@ func (m *Machine) Expire(cutoff int64) {
 	}
 }
 
-// Receive handles a message from the node called from.
-func (m *Machine) Receive(from string, message Message) {
-	if s := m.streams[message.Stream]; s != nil && from != m.self {
+// Receive handles a message from the node called from, and reports whether the machine has its stream.
+func (m *Machine) Receive(from string, message Message) (hasStream bool) {
+	s := m.wakeStream(message.Stream)
+	if s != nil && from != m.self {
 		s.receive(s.getOrAddPeer(from), &message)
 	}
+	return s != nil
 }
 
 // OnFlushed reports that write is on disk.
 func (m *Machine) OnFlushed(write Write) {
-	if s := m.streams[write.Stream]; s != nil {
+	if s := m.wakeStream(write.Stream); s != nil {
 		s.onFlushed(&write)
 	}
 }
@@ -193,11 +216,11 @@ func (m *Machine) OnFlushed(write Write) {
 // OnDamaged reports that the store cannot read a slot. The slot is unknown here
 // until it is repaired. OnDamaged returns false if the slot has expired meanwhile.
 func (m *Machine) OnDamaged(id StreamID, slot Slot) bool {
-	s := m.streams[id]
+	s := m.wakeStream(id)
 	if s == nil {
 		return false
 	}
-	if pending := s.log.pending[slot]; !s.log.isSaved(slot) && (pending == nil || pending.Payload != nil) {
+	if pending := s.log.pending.get(slot); !s.log.isSaved(slot) && (pending == nil || pending.Payload != nil) {
 		return false
 	}
 	s.log.setDamaged(slot)
@@ -212,7 +235,7 @@ func (m *Machine) OnDamaged(id StreamID, slot Slot) bool {
 // lack of room, a new epoch follows once there is room, so that the host sends it again. An entry must be at
 // Status.NextIndex, and any other slot must follow its entry.
 func (m *Machine) Append(id StreamID, epoch uint64, record Record) bool {
-	s := m.streams[id]
+	s := m.wakeStream(id)
 	if s == nil || !s.isLeading() || s.promised != epoch || record.Size == 0 {
 		return false
 	}
@@ -225,7 +248,7 @@ func (m *Machine) Append(id StreamID, epoch uint64, record Record) bool {
 // RequestOrigin says that a host is waiting for this node to be the origin. The
 // request lasts for a moment: repeat it while the host waits.
 func (m *Machine) RequestOrigin(id StreamID) {
-	if s := m.streams[id]; s != nil {
+	if s := m.wakeStream(id); s != nil {
 		s.requestOrigin()
 	}
 }

@@ -10,6 +10,8 @@ func (s *stream) configure(config Config, isNew bool) {
 	if config.Version < s.promisedVersion {
 		return
 	}
+	replicas := s.machine.internReplicas(config.Replicas)
+	config.Replicas = replicas.names
 	hasSettledReplicaIndex := slices.Contains(config.Replicas, s.machine.self) && config.Joining != s.machine.self
 	if isFirst {
 		s.isDiskEmpty = s.isDiskEmpty || !isNew && s.promised == 0 && hasSettledReplicaIndex
@@ -29,12 +31,7 @@ func (s *stream) configure(config Config, isNew bool) {
 		s.resign()
 	}
 	origin := s.config.getOwner(s.promised)
-	s.config, s.member, s.peers, s.transfer = config, slices.Contains(config.Replicas, s.machine.self), nil, nil
-	for _, name := range config.Replicas {
-		if name != s.machine.self {
-			s.peers = append(s.peers, s.machine.getOrAddPeer(name))
-		}
-	}
+	s.config, s.member, s.peers, s.transfer = config, slices.Contains(config.Replicas, s.machine.self), replicas.peers, nil
 	s.forgetReplacedReporters()
 	s.clearExclusion()
 	if isSuccessive {

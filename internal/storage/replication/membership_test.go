@@ -157,5 +157,5 @@ func TestOneReplicaIndexReportsOnceAcrossAReplicaChange(t *testing.T) {
 	s.replaceReplicaIndex(2)
 	s.advance(3 * transferTimeout)
 	require.Same(t, origin, s.findOrigin())
-	require.Nil(t, replica.log.pending[slot])
+	require.Nil(t, replica.log.pending.get(slot))
 }

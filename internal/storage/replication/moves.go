@@ -193,7 +193,7 @@ func (m *Machine) SetReachable(id StreamID, names []string, home string) {
 // HandOver asks target to succeed this origin, which does not hear its host, and continues until target asks
 // for its vote. If this node's lack of CPU time may be the cause, target accepts only if it has room.
 func (m *Machine) HandOver(id StreamID, target string) {
-	if s := m.streams[id]; s != nil && s.origin != nil && s.findPeer(target) != nil {
+	if s := m.wakeStream(id); s != nil && s.origin != nil && s.findPeer(target) != nil {
 		s.handOver(s.findPeer(target), selectFlag(m.isSaturated() || m.pause > 0, flagOptional))
 	}
 }
@@ -202,7 +202,7 @@ func (m *Machine) HandOver(id StreamID, target string) {
 // would save sooner. An origin that is short of CPU time keeps audio by itself, so it is relieved only by a node with room.
 // It needs no message to or from the origin, and may drop that origin's unsaved entries.
 func (m *Machine) TakeOver(id StreamID) bool {
-	s := m.streams[id]
+	s := m.wakeStream(id)
 	if s == nil || !s.isVoter() || s.findLiveOriginPeer() == nil || m.declinesLeadership() || m.now < m.entriesLateUntil {
 		return false
 	}

@@ -84,7 +84,7 @@ func (s *stream) recoverTail() {
 	origin := s.origin
 	origin.last, origin.nextIndex = s.log.getTop(), s.log.getNextIndex()
 	for {
-		pending := s.log.pending[Slot{Index: origin.nextIndex}]
+		pending := s.log.pending.get(Slot{Index: origin.nextIndex})
 		if pending == nil || pending.PreviousTerm != origin.last.Term {
 			break
 		}
@@ -126,7 +126,7 @@ func (s *stream) appendEntry(record Record) bool {
 		s.resign()
 		return false
 	}
-	s.extendChain(s.log.pending[record.Slot])
+	s.extendChain(s.log.pending.get(record.Slot))
 	return true
 }
 
@@ -146,9 +146,10 @@ func (s *stream) sendProposal(pending *pendingRecord) {
 		origin.videoLateSince = now
 	}
 	origin.videoProposedAt = now
+	message := s.buildAccept(pending, PriorityVideo)
 	for _, other := range s.peers {
 		if !other.Silent {
-			s.send(other, s.buildAccept(pending, PriorityVideo))
+			s.send(other, message)
 		}
 	}
 }
@@ -173,7 +174,7 @@ func (s *stream) handleAcknowledge(message *Message) {
 		}
 		s.markSaved(entry)
 	}
-	if pending := s.log.pending[message.slot]; pending != nil {
+	if pending := s.log.pending.get(message.slot); pending != nil {
 		if pending.Track.IsVideo() && s.machine.now <= pending.writtenAt+videoSaveBudget {
 			origin.videoLateSince = 0
 		}
@@ -255,8 +256,9 @@ func (s *stream) tickOrigin() {
 // Links that all shed video probably share a bottleneck, which only one copy crosses.
 func (s *stream) sendEntry(entry *pendingRecord) {
 	relay := s.selectEntryRelay()
+	redundant := s.buildAccept(entry, PriorityRedundantEntry)
 	for position, other := range s.peers {
-		message := s.buildAccept(entry, PriorityRedundantEntry)
+		message := redundant
 		if entry.urgentPeers[position] != other && !other.Silent && (relay == nil || other == relay) {
 			message.Priority, entry.urgentPeers[position] = PriorityEntry, other
 		}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -76,39 +75,45 @@ type Links interface {
 // Outbox passes messages to the links, and joins the control messages to each peer.
 type Outbox struct {
 	links   Links
-	batches map[string]link.Message
+	batches []controlBatch
+}
+
+type controlBatch struct {
+	to      string
+	message link.Message
 }
 
 // NewOutbox returns an empty Outbox.
-func NewOutbox(links Links) *Outbox { return &Outbox{links: links, batches: map[string]link.Message{}} }
+func NewOutbox(links Links) *Outbox { return &Outbox{links: links} }
 
 // Add sends a message that needs no payload, at the latest in the next Flush.
 func (o *Outbox) Add(to string, message *Message) {
-	isBatched := message.Priority == PriorityControl && len(message.Records) != 1
-	batch, found := o.batches[to]
-	if isBatched && found {
-		batch.Header, _ = message.AppendTo(batch.Header)
-	} else {
-		batch = message.Encode(message.GetDeadline(o.links.Now()))
-	}
-	if isBatched && len(batch.Header) < maxControlBatchBytes {
-		o.batches[to] = batch
+	if message.Priority != PriorityControl || len(message.Records) == 1 {
+		o.links.Send(to, message.Encode(message.GetDeadline(o.links.Now())))
 		return
-	} else if isBatched {
-		delete(o.batches, to)
 	}
-	o.links.Send(to, batch)
+	index := 0
+	for index < len(o.batches) && o.batches[index].to != to {
+		index++
+	}
+	if index == len(o.batches) {
+		o.batches = append(o.batches, controlBatch{to, message.Encode(message.GetDeadline(o.links.Now()))})
+	} else {
+		o.batches[index].message.Header, _ = message.AppendTo(o.batches[index].message.Header)
+	}
+	if batch := &o.batches[index].message; len(batch.Header) >= maxControlBatchBytes {
+		o.links.Send(to, *batch)
+		o.batches = slices.Delete(o.batches, index, index+1)
+	}
 }
 
-// Flush sends the batches, in a deterministic order.
+// Flush sends the batches.
 func (o *Outbox) Flush() {
-	if len(o.batches) == 0 {
-		return
-	}
-	for _, to := range slices.Sorted(maps.Keys(o.batches)) {
-		o.links.Send(to, o.batches[to])
+	for index := range o.batches {
+		o.links.Send(o.batches[index].to, o.batches[index].message)
 	}
 	clear(o.batches)
+	o.batches = o.batches[:0]
 }
 
 // Decode passes each Message in a link message of LinkKind to receive.

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -115,6 +116,26 @@ func (m *Machine) getOrAddPeer(name string) *peer {
 	return m.peers[name]
 }
 
+// replicaList is a Config.Replicas, and its peers. It is never modified.
+type replicaList struct {
+	names []string
+	peers []*peer
+}
+
+// internReplicas returns the same slices for all streams with these replicas, so that they stay in the cache.
+func (m *Machine) internReplicas(names []string) replicaList {
+	list := replicaList{names: slices.Clone(names)}
+	for index, name := range names {
+		if list.names[index] = m.self; name != m.self {
+			other := m.getOrAddPeer(name)
+			list.names[index], list.peers = other.name, append(list.peers, other)
+		}
+	}
+	list.names, list.peers = slices.Clip(list.names), slices.Clip(list.peers)
+	shared, _ := m.replicaLists.LoadOrStore(strings.Join(names, "\x00"), list)
+	return shared.(replicaList)
+}
+
 // SetPeer updates the state of a peer. It takes effect at the next Tick.
 func (m *Machine) SetPeer(name string, state PeerState) {
 	target := m.getOrAddPeer(name)
@@ -122,6 +143,7 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 		m.timersDueAt, target.staleUntil = 0, m.now+staleMessagePeriod
 		for _, s := range m.order {
 			if slices.Contains(s.peers, target) {
+				s.wake()
 				s.scheduleRepair(time.Second + m.drawDelay(2*time.Second))
 			}
 		}

@@ -37,7 +37,7 @@ var plantedBugs = []plantedBug{
 	{"count a range as copied before its flush", "range_fetch.go", "if fetch.unflushedCount == 0 {", "if true {"},
 	{"forget the slots that a range omits", "range_fetch.go", "omitted = append(omitted, slot)", "omitted = nil"},
 	{"take an empty range as proof of absence", "range_fetch.go", "round.singles = append(round.singles, omitted...)", ""},
-	{"serve a tentative record in a range", "range_source.go", "if s.log.isSaved(slot) {", "if s.log.isSaved(slot) || s.log.pending[slot] != nil {"},
+	{"serve a tentative record in a range", "range_source.go", "if s.log.isSaved(slot) {", "if s.log.isSaved(slot) || s.log.pending.get(slot) != nil {"},
 	{"announce a slot that one disk marks as saved", "confirmation.go", "isMarkedElsewhere || record.isMarkedElsewhere", "isMarkedElsewhere || true"},
 }
 

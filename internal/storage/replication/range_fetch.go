@@ -185,7 +185,7 @@ func (s *stream) handleRange(from *peer, message *Message) {
 	}
 	var omitted []Slot
 	for _, slot := range fetch.slots {
-		if pending := s.log.pending[slot]; pending != nil && pending.Saved && round.flushing[slot] == nil {
+		if pending := s.log.pending.get(slot); pending != nil && pending.Saved && round.flushing[slot] == nil {
 			round.flushing[slot] = fetch
 			fetch.unflushedCount++
 		} else if !s.log.isSaved(slot) && slot.Index >= s.log.floor {

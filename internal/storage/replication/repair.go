@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -232,7 +231,7 @@ func (s *stream) handleSync(from *peer, message *Message) {
 		}
 	}
 	if message.hasFlag(flagIncomplete) {
-		answer.slots = slices.SortedFunc(maps.Keys(s.log.pending), compareSlots)
+		answer.slots = s.log.listPending(func(*pendingRecord) bool { return true })
 	}
 	s.send(from, answer)
 }
@@ -345,7 +344,7 @@ func (s *stream) takeMissing(round *repairRound, maxCount int) (slots []Slot) {
 	}
 	for ; len(round.tentative) > 0 && len(slots) < maxCount; round.tentative = round.tentative[1:] {
 		slot := round.tentative[0]
-		if pending := s.log.pending[slot]; !s.log.isSaved(slot) && (pending == nil || !pending.isUndetermined) {
+		if pending := s.log.pending.get(slot); !s.log.isSaved(slot) && (pending == nil || !pending.isUndetermined) {
 			slots = append(slots, slot)
 		}
 	}
@@ -354,7 +353,7 @@ func (s *stream) takeMissing(round *repairRound, maxCount int) (slots []Slot) {
 
 // mayArriveLive reports whether the origin's own messages will probably save slot here.
 func (s *stream) mayArriveLive(slot Slot) bool {
-	if pending := s.log.pending[slot]; pending != nil {
+	if pending := s.log.pending.get(slot); pending != nil {
 		return pending.Saved || s.isProposal(pending)
 	}
 	if s.origin != nil || s.machine.now > s.follower.heardAt+liveSaveTimeout {
@@ -373,7 +372,7 @@ func (s *stream) handleFetch(from *peer, message *Message) {
 }
 
 func (s *stream) sendCopy(to *peer, slot Slot, nonce uint64) {
-	pending := s.log.pending[slot]
+	pending := s.log.pending.get(slot)
 	flags := selectFlag(pending != nil && pending.flushed && !s.isDiskEmpty, flagFlushed)
 	s.send(to, Message{kind: typeCopy, Priority: PriorityBackground, flags: flags, nonce: nonce, slot: slot, Records: s.log.exportSlot(slot)})
 }
@@ -397,7 +396,7 @@ func (s *stream) handleCopy(from *peer, message *Message) {
 	}
 	isStored := s.mergeAll(message.Records)
 	s.noteFlushedCopy(from, message)
-	switch pending := s.log.pending[slot]; {
+	switch pending := s.log.pending.get(slot); {
 	case !isRequested:
 		s.releaseFetch(from, slot)
 	case !isStored:

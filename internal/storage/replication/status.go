@@ -70,7 +70,7 @@ func (m *Machine) GetStatus(id StreamID) Status {
 		Version: s.config.Version, Member: s.member, CaughtUp: s.isVoter(), Repaired: s.isRepaired(), Searching: s.isSearching(), HasLostPeer: s.hasLostPeer(),
 		Ambiguous: s.ambiguous, Fenced: s.isFenced(), QuorumLost: s.hasLostQuorum(), AwaitsRecoverySnapshot: s.awaitsRecoverySnapshot(), HasRecoverySnapshot: s.recoverySnapshot != nil,
 		Epoch: s.promised, Origin: s.getLiveOrigin(), Leading: s.isLeading(), RefusalCount: s.refusalCount, OriginStartCount: s.originStartCount,
-		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: len(s.log.pending),
+		Top: s.log.getTop(), NextIndex: s.log.getNextIndex(), FirstIndex: s.log.floor, AgedIndex: s.log.agedIndex, PendingCount: s.log.pending.len(),
 	}
 	if s.ambiguous {
 		status.PendingCount, status.SealAge = s.log.countUndecided(), m.now-s.sealedAt
@@ -103,7 +103,7 @@ func (m *Machine) GetSlotState(id StreamID, slot Slot) SlotState {
 	if s == nil {
 		return SlotUnknown
 	}
-	switch pending := s.log.pending[slot]; {
+	switch pending := s.log.pending.get(slot); {
 	case s.log.isSaved(slot), pending != nil && pending.announced:
 		return SlotSaved
 	case pending == nil && s.knowsHistory(slot) && s.isDiskEmpty && slot.Index >= s.log.floor && slot.Index < s.log.getNextIndex():

@@ -11,12 +11,14 @@ import (
 // and origin is set.
 type stream struct {
 	machine *Machine
-	id      StreamID
-	config  Config
+	// No tick checks the stream before sleepsUntil.
+	sleepsUntil time.Duration
+	id          StreamID
+	config      Config
 	// isConfigAdopted reports that config is from a message, so config.Former is unknown.
 	isConfigAdopted bool
 	member          bool
-	// peers has the other replicas, in replica index order.
+	// peers has the other replicas, in replica index order. Other streams share the slice.
 	peers []*peer
 	log   slotLog
 
@@ -76,6 +78,19 @@ func (s *stream) broadcast(message Message) {
 	for _, other := range s.peers {
 		s.send(other, message)
 	}
+}
+
+func (s *stream) wake() { s.sleepsUntil = 0 }
+
+// isIdle reports whether the stream has no show, no host and no fault, so that only its next repair pass is timed.
+func (s *stream) isIdle() bool {
+	if s.needsOrigin() || !s.isRepaired() || s.ambiguous || s.origin != nil && (!s.origin.idle || !s.origin.active || s.origin.successor != nil) {
+		return false
+	}
+	isElecting := s.campaign != nil || s.unansweredPrepare != nil || s.machine.now < max(s.hostWaitsUntil, s.handOverUntil)
+	isRepairing := s.repair.round != nil || len(s.repair.sources) > 0 || s.repair.dueAt < s.machine.now+idleTimerInterval
+	return !isElecting && !isRepairing && s.exclusion == nil && s.unconfirmed.len() == 0 && s.config.Joining == "" &&
+		!slices.ContainsFunc(s.peers, func(other *peer) bool { return other.Silent })
 }
 
 func (s *stream) tick() {
@@ -226,7 +241,7 @@ func (s *stream) merge(record Record) bool {
 	if record.Index < s.log.floor && !isNewTop || s.log.isSaved(record.Slot) {
 		return true
 	}
-	if current := s.log.pending[record.Slot]; current != nil && (current.Saved || !record.Saved && current.Epoch >= record.Epoch) {
+	if current := s.log.pending.get(record.Slot); current != nil && (current.Saved || !record.Saved && current.Epoch >= record.Epoch) {
 		return true
 	}
 	// Repair can bring a later origin's record, also a tentative one, which replaces this origin's own.
@@ -246,7 +261,7 @@ func (s *stream) mergeAll(records []Record) bool {
 
 // write replaces the replica's copy of a slot, and returns false if the store refused it.
 func (s *stream) write(record Record) bool {
-	pending, kind := s.log.pending[record.Slot], WritePart
+	pending, kind := s.log.pending.get(record.Slot), WritePart
 	if pending != nil && pending.hasSameContent(&record) {
 		kind, record.Epoch, record.Rank = WriteMark, max(record.Epoch, pending.Epoch), 0
 	}
@@ -261,7 +276,7 @@ func (s *stream) write(record Record) bool {
 	}
 	if pending == nil {
 		pending = &pendingRecord{}
-		s.log.pending[record.Slot] = pending
+		s.log.pending.set(record.Slot, pending)
 	}
 	if kind == WritePart {
 		pending.isFlushedElsewhere, pending.isDetermined = false, false
@@ -276,7 +291,7 @@ func (s *stream) write(record Record) bool {
 
 // reportArrival reports a live record whose content is new here, before it is written.
 func (s *stream) reportArrival(record *Record) {
-	if pending := s.log.pending[record.Slot]; s.log.isLive(record.Index) && !s.log.isSaved(record.Slot) && (pending == nil || !pending.hasSameContent(record)) {
+	if pending := s.log.pending.get(record.Slot); s.log.isLive(record.Index) && !s.log.isSaved(record.Slot) && (pending == nil || !pending.hasSameContent(record)) {
 		s.machine.effects.OnHeld(s.id, *record)
 	}
 }
@@ -287,7 +302,7 @@ func (s *stream) onFlushed(write *Write) {
 		s.onPromiseFlushed()
 		return
 	}
-	pending := s.log.pending[write.Slot]
+	pending := s.log.pending.get(write.Slot)
 	if pending == nil || pending.Saved != write.Saved || pending.Epoch != write.Epoch || !pending.hasSameContent(&write.Record) {
 		return // A later write replaced this one.
 	}
@@ -341,7 +356,7 @@ func (s *stream) announce(pending *pendingRecord) {
 
 func (s *stream) restore(write Write) {
 	s.promised = max(s.promised, write.Epoch)
-	pending := s.log.pending[write.Slot]
+	pending := s.log.pending.get(write.Slot)
 	switch {
 	case write.Kind == WritePromise:
 		s.promisedVersion = max(s.promisedVersion, write.Term)
@@ -356,7 +371,7 @@ func (s *stream) restore(write Write) {
 		if s.log.isSaved(write.Slot) {
 			s.log.setDamaged(write.Slot) // Only a damaged copy is ever replaced.
 		}
-		s.log.pending[write.Slot] = &pendingRecord{Record: write.Record, flushed: true}
+		s.log.pending.set(write.Slot, &pendingRecord{Record: write.Record, flushed: true})
 	}
 }
 
@@ -370,13 +385,13 @@ func (s *stream) loadTail(load func(media.PartKey) []byte) {
 		return isIntact
 	}
 	for _, slot := range s.log.listPending(func(pending *pendingRecord) bool { return pending.IsEntry() }) {
-		isLoaded(&s.log.pending[slot].Record)
+		isLoaded(&s.log.pending.get(slot).Record)
 	}
 	restored := s.log.recent
-	s.log.recent = nil
+	s.log.setRecent(nil)
 	for _, record := range restored {
 		if isLoaded(&record) {
-			s.log.recent = append(s.log.recent, record)
+			s.log.setRecent(append(s.log.recent, record))
 		}
 	}
 }

@@ -16,14 +16,14 @@ func (s *stream) isUncommitted(pending *pendingRecord) bool {
 
 // noteFlushedCopy records that another replica has the same tentative content on its disk after the seal.
 func (s *stream) noteFlushedCopy(from *peer, message *Message) {
-	if pending := s.log.pending[message.slot]; pending != nil && s.ambiguous && slices.Contains(s.peers, from) && message.hasFlag(flagFlushed) && len(message.Records) == 1 {
+	if pending := s.log.pending.get(message.slot); pending != nil && s.ambiguous && slices.Contains(s.peers, from) && message.hasFlag(flagFlushed) && len(message.Records) == 1 {
 		pending.isFlushedElsewhere = pending.isFlushedElsewhere || pending.hasSameContent(&message.Records[0])
 	}
 }
 
 // forgetFlushedCopies undoes noteFlushedCopy when a peer catches up, since it may have lost its disk.
 func (s *stream) forgetFlushedCopies() {
-	for _, pending := range s.log.pending {
+	for _, pending := range s.log.pending.all() {
 		pending.isFlushedElsewhere = false
 	}
 }
@@ -40,7 +40,7 @@ func (s *stream) saveUncommitted(pending *pendingRecord) {
 // ListUncommitted returns the tentative parts of sealed streams that wait for ResolveUncommitted.
 func (m *Machine) ListUncommitted() (keys []media.PartKey) {
 	for _, s := range m.order {
-		if !s.ambiguous || len(s.log.pending) == 0 {
+		if !s.ambiguous || s.log.pending.len() == 0 {
 			continue
 		}
 		for _, slot := range s.log.listPending(func(pending *pendingRecord) bool {
@@ -57,15 +57,15 @@ func (m *Machine) ListUncommitted() (keys []media.PartKey) {
 func (m *Machine) ResolveUncommitted(key media.PartKey, isDetermined bool) {
 	id, slot := SplitKey(key)
 	s := m.streams[id]
-	if s == nil || s.log.pending[slot] == nil || !s.isUncommitted(s.log.pending[slot]) {
+	if s == nil || s.log.pending.get(slot) == nil || !s.isUncommitted(s.log.pending.get(slot)) {
 		return
 	}
 	maySave := isDetermined && !s.isDiskEmpty
-	s.log.pending[slot].isDetermined, s.log.pending[slot].isUndetermined = maySave, !maySave
+	s.log.pending.get(slot).isDetermined, s.log.pending.get(slot).isUndetermined = maySave, !maySave
 }
 
 // HasUnsavedPart reports whether the store has an uncommitted part in a slot that is SlotLost. The part
 // has frames of the host, but need not be the content that the slot may have had.
 func (m *Machine) HasUnsavedPart(id StreamID, slot Slot) bool {
-	return m.GetSlotState(id, slot) == SlotLost && m.streams[id].log.pending[slot] != nil
+	return m.GetSlotState(id, slot) == SlotLost && m.streams[id].log.pending.get(slot) != nil
 }
