@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"sync"
+	"slices"
 
 	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/storage/streaming"
@@ -12,67 +12,52 @@ type linkMessage struct {
 	header, payload []byte
 }
 
-// inputBatch has the messages of one peer, or the flushed writes, for one shard. It returns to inputBatches once it has run.
-type inputBatch struct {
-	shard             *shard
-	from              string
-	messages          []replication.Message
-	streamingMessages []linkMessage
-	writes            []replication.Write
-	// run is the method value of apply, which is allocated once.
-	run func()
+// shardMessages has the encoded messages for each shard, in their order.
+type shardMessages [maxShardCount][]byte
+
+func (m *shardMessages) add(shardIndex int, message []byte) {
+	if m[shardIndex] == nil {
+		m[shardIndex] = slices.Clip(message)
+	} else {
+		m[shardIndex] = append(m[shardIndex], message...)
+	}
 }
 
-var inputBatches sync.Pool
-
-func (b *inputBatch) apply() {
-	for index := range b.messages {
-		b.shard.receiveMessage(b.from, &b.messages[index])
-	}
-	for _, message := range b.streamingMessages {
-		b.shard.receiveStreamingMessage(message)
-	}
-	for index := range b.writes {
-		b.shard.service.machine.OnFlushed(b.writes[index])
-	}
-	clear(b.messages)
-	clear(b.streamingMessages)
-	clear(b.writes)
-	b.shard, b.messages, b.streamingMessages, b.writes = nil, b.messages[:0], b.streamingMessages[:0], b.writes[:0]
-	inputBatches.Put(b)
-}
-
-// inputRouter has the inputBatch of each shard, or nil.
-type inputRouter [maxShardCount]*inputBatch
-
-func (r *inputRouter) getBatch(service *Service, channel string) *inputBatch {
-	index := service.findShardIndex(channel)
-	if r[index] == nil {
-		batch, _ := inputBatches.Get().(*inputBatch)
-		if batch == nil {
-			batch = &inputBatch{}
-			batch.run = batch.apply
+// submitMessages has each shard call receive with its part of messages.
+func (s *Service) submitMessages(messages *shardMessages, from string, payload []byte, receive func(*shard, linkMessage)) {
+	for index, shard := range s.shards {
+		if messages[index] == nil {
+			continue
 		}
-		r[index], batch.shard = batch, service.shards[index]
-	}
-	return r[index]
-}
-
-func (r *inputRouter) submitBatches() {
-	for _, batch := range r {
-		if batch != nil {
-			batch.shard.submitShared(batch.run)
+		if message := (linkMessage{from, messages[index], payload}); shard.tryLockShared() {
+			receive(shard, message)
+			shard.unlock()
+		} else {
+			shard.enqueueOrWait(action{run: func() { receive(shard, message) }})
 		}
 	}
 }
 
 func (s *Service) handleMessages(from string, header, payload []byte) {
-	var router inputRouter
-	s.countInvalidMessage(replication.Decode(header, payload, func(message replication.Message) {
-		batch := router.getBatch(s, message.Stream.Channel)
-		batch.from, batch.messages = from, append(batch.messages, message)
-	}))
-	router.submitBatches()
+	var messages shardMessages
+	encoded, err := replication.TrimVersion(header)
+	if len(s.shards) == 1 {
+		messages[0] = encoded
+	} else if err == nil {
+		err = replication.SplitMessages(encoded, payload, func(channel, message []byte) { messages.add(s.findShardIndex(string(channel)), message) })
+	}
+	s.countInvalidMessage(err)
+	s.submitMessages(&messages, from, payload, (*shard).receiveMessages)
+}
+
+func (s *Service) handleStreamingMessage(from string, header, payload []byte) {
+	var messages shardMessages
+	if len(s.shards) == 1 {
+		messages[0] = header
+	} else {
+		s.countInvalidMessage(streaming.SplitMessages(header, payload, func(channel, message []byte) { messages.add(s.findShardIndex(string(channel)), message) }))
+	}
+	s.submitMessages(&messages, from, payload, (*shard).receiveStreamingMessages)
 }
 
 func (s *Service) countInvalidMessage(err error) {
@@ -81,38 +66,37 @@ func (s *Service) countInvalidMessage(err error) {
 	}
 }
 
-func (s *shard) receiveMessage(from string, message *replication.Message) {
-	service, stream := s.service, message.Stream
+// receiveMessages takes a header without its version.
+func (s *shard) receiveMessages(received linkMessage) {
+	service, from := s.service, received.from
 	if !service.senders[from] {
 		s.runExclusively(func() { service.senders[from] = true })
 	}
-	if message.IsPromise() {
-		s.voterRevisions[stream.Channel] = max(s.voterRevisions[stream.Channel], message.GetRecordRevision())
-	}
-	if !service.machine.Receive(from, *message) && service.isKnownChannel(stream.Channel) {
-		s.runExclusively(func() { service.addStream(stream) })
-		service.machine.Receive(from, *message)
-	}
-}
-
-func (s *Service) handleStreamingMessage(from string, header, payload []byte) {
-	var router inputRouter
-	s.countInvalidMessage(streaming.SplitMessages(header, payload, func(channel, header []byte) {
-		batch := router.getBatch(s, string(channel))
-		batch.streamingMessages = append(batch.streamingMessages, linkMessage{from, header, payload})
+	service.countInvalidMessage(replication.DecodeMessages(received.header, received.payload, func(message replication.Message) {
+		stream := message.Stream
+		if service.findShard(stream.Channel) != s {
+			// Only a reference that names another channel than its proposal gets here.
+			service.metrics.invalidMessages.Inc()
+			return
+		}
+		if message.IsPromise() {
+			s.voterRevisions[stream.Channel] = max(s.voterRevisions[stream.Channel], message.GetRecordRevision())
+		}
+		if !service.machine.Receive(from, message) && service.isKnownChannel(stream.Channel) {
+			s.runExclusively(func() { service.addStream(stream) })
+			service.machine.Receive(from, message)
+		}
 	}))
-	router.submitBatches()
 }
 
-func (s *shard) receiveStreamingMessage(message linkMessage) {
-	s.service.countInvalidMessage(s.streaming.Receive(message.from, message.header, message.payload))
+func (s *shard) receiveStreamingMessages(received linkMessage) {
+	s.service.countInvalidMessage(s.streaming.Receive(received.from, received.header, received.payload))
 	// Replication's effects call the streaming machine, so its proposals wait until that has returned.
 	for _, rebuilt := range s.rebuiltMessages {
-		s.service.countInvalidMessage(replication.Decode(rebuilt.header, rebuilt.payload, func(message replication.Message) {
-			if s.service.findShard(message.Stream.Channel) == s {
-				s.receiveMessage(rebuilt.from, &message)
-			}
-		}))
+		var err error
+		rebuilt.header, err = replication.TrimVersion(rebuilt.header)
+		s.service.countInvalidMessage(err)
+		s.receiveMessages(rebuilt)
 	}
 	clear(s.rebuiltMessages)
 	s.rebuiltMessages = s.rebuiltMessages[:0]
@@ -126,10 +110,27 @@ func (s *Service) handleFlush(writes []replication.Write) {
 		}
 		return
 	}
-	var router inputRouter
+	var counts [maxShardCount]int
+	shardIndexes := make([]uint8, len(writes))
 	for index := range writes {
-		batch := router.getBatch(s, writes[index].Stream.Channel)
-		batch.writes = append(batch.writes, writes[index])
+		shardIndexes[index] = uint8(s.findShardIndex(writes[index].Stream.Channel))
+		counts[shardIndexes[index]]++
 	}
-	router.submitBatches()
+	for shardIndex, shard := range s.shards {
+		if counts[shardIndex] == 0 {
+			continue
+		}
+		// The store reuses writes.
+		flushed := make([]replication.Write, 0, counts[shardIndex])
+		for index := range writes {
+			if int(shardIndexes[index]) == shardIndex {
+				flushed = append(flushed, writes[index])
+			}
+		}
+		shard.submitShared(func() {
+			for index := range flushed {
+				s.machine.OnFlushed(flushed[index])
+			}
+		})
+	}
 }

@@ -96,12 +96,18 @@ func (s *shard) submit(next action) {
 	}
 }
 
-// submitShared is submit for a goroutine that serves all shards, such as a link's or a log's.
+// tryLockShared is tryLock for a goroutine that serves all shards, such as a link's or a log's.
 // On a busy node, running their actions would make that goroutine the bottleneck.
+func (s *shard) tryLockShared() bool { return !s.service.needsParallelism.Load() && s.tryLock() }
+
+// submitShared is submit for such a goroutine.
 func (s *shard) submitShared(run func()) {
-	if next := (action{run: run}); s.service.needsParallelism.Load() || !s.tryRun(next) {
-		s.enqueueOrWait(next)
+	if !s.tryLockShared() {
+		s.enqueueOrWait(action{run: run})
+		return
 	}
+	defer s.unlock()
+	run()
 }
 
 func (s *shard) enqueueOrWait(next action) {

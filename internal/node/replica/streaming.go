@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -13,11 +14,18 @@ func (o *Origin) ListStreamedTracks() media.TrackSet { return media.TrackSet(o.s
 
 // AppendChunks sets the Epoch of chunks and streams them. It never blocks, and does not retain the slice.
 func (o *Origin) AppendChunks(chunks []*media.SourceChunk) {
-	chunks = append([]*media.SourceChunk(nil), chunks...)
 	for _, chunk := range chunks {
 		chunk.Epoch = o.Epoch()
 	}
-	o.submit(func() { o.shard.streaming.AppendChunks(chunks, o.renditions) })
+	if !o.shard.tryLock() {
+		queued := slices.Clone(chunks)
+		o.submit(func() { o.shard.streaming.AppendChunks(queued, o.renditions) })
+		return
+	}
+	defer o.shard.unlock()
+	if !o.isClosed {
+		o.shard.streaming.AppendChunks(chunks, o.renditions)
+	}
 }
 
 func (s *shard) tickStreaming() { s.streaming.Tick(time.Since(s.service.startedAt)) }

@@ -84,6 +84,10 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads an unsigned varint.
 func (r *Reader) ReadUvarint() uint64 {
+	if buffer := r.buffer; len(buffer) > 0 && buffer[0] < 0x80 {
+		r.buffer = r.buffer[1:]
+		return uint64(buffer[0])
+	}
 	value, size := binary.Uvarint(r.buffer)
 	if size <= 0 {
 		r.Fail(ErrTruncated)

@@ -190,25 +190,31 @@ func (m *Message) AppendTo(buffer []byte) (extended, detached []byte) {
 }
 
 // ReadMessage is the inverse of Message.AppendTo. Payloads alias the input.
-func ReadMessage(reader *wire.Reader, detached []byte) Message {
-	message := Message{kind: MessageType(reader.ReadUint8())}
-	message.Stream = StreamID{Channel: reader.ReadString(), Generation: uint32(reader.ReadUvarint())}
-	message.flags, message.epoch, message.nonce = messageFlags(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
-	message.index, message.process, message.config.Version = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+func ReadMessage(reader *wire.Reader, detached []byte) (message Message) {
+	message.Stream.Channel = string(message.read(reader, detached))
+	return message
+}
+
+// read is ReadMessage into m, except for the channel, which it returns. It appends to the slices of m.
+func (m *Message) read(reader *wire.Reader, detached []byte) (channel []byte) {
+	m.kind = MessageType(reader.ReadUint8())
+	channel, m.Stream.Generation = reader.ReadBytes(), uint32(reader.ReadUvarint())
+	m.flags, m.epoch, m.nonce = messageFlags(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
+	m.index, m.process, m.config.Version = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	for range reader.ReadCount(math.MaxInt32) {
-		message.spans = append(message.spans, span{readSlot(reader), reader.ReadUvarint() & math.MaxUint32, reader.ReadUvarint() - 1, reader.ReadUvarint()})
+		m.spans = append(m.spans, span{readSlot(reader), reader.ReadUvarint() & math.MaxUint32, reader.ReadUvarint() - 1, reader.ReadUvarint()})
 	}
 	for range reader.ReadCount(math.MaxInt32) {
-		message.slots = append(message.slots, readSlot(reader))
+		m.slots = append(m.slots, readSlot(reader))
 	}
-	message.slot = readSlot(reader)
+	m.slot = readSlot(reader)
 	for range reader.ReadCount(math.MaxInt32) {
-		message.blocks = append(message.blocks, blockSummary{reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBytes()})
+		m.blocks = append(m.blocks, blockSummary{reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBytes()})
 	}
 	for range reader.ReadCount(MaxReplicas) {
-		message.config.Replicas = append(message.config.Replicas, reader.ReadString())
+		m.config.Replicas = append(m.config.Replicas, reader.ReadString())
 	}
-	message.config.Joining, message.config.Retiring = reader.ReadString(), reader.ReadString()
+	m.config.Joining, m.config.Retiring = reader.ReadString(), reader.ReadString()
 	recordCount := reader.ReadCount(math.MaxUint16)
 	for range recordCount {
 		record := ReadRecordHeader(reader)
@@ -217,14 +223,14 @@ func ReadMessage(reader *wire.Reader, detached []byte) Message {
 		} else {
 			record.Payload, record.Rank = detached, reader.ReadUint8()
 		}
-		if record.Size == 0 || len(record.Payload) != record.Size || media.GenerationOf(record.Index) != message.Stream.Generation {
+		if record.Size == 0 || len(record.Payload) != record.Size || media.GenerationOf(record.Index) != m.Stream.Generation {
 			reader.Fail(fmt.Errorf("record at index %d with size %d does not match generation %d or its %d-byte payload",
-				record.Index, record.Size, message.Stream.Generation, len(record.Payload)))
+				record.Index, record.Size, m.Stream.Generation, len(record.Payload)))
 			break
 		}
-		message.Records = append(message.Records, record)
+		m.Records = append(m.Records, record)
 	}
-	return message
+	return channel
 }
 
 func appendSlot(buffer []byte, slot Slot) []byte {

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/network/transport/link"
@@ -118,11 +119,25 @@ func (o *Outbox) Flush() {
 
 // Decode passes each Message in a link message of LinkKind to receive.
 func Decode(header, payload []byte, receive func(Message)) error {
+	messages, err := TrimVersion(header)
+	if err != nil {
+		return err
+	}
+	return DecodeMessages(messages, payload, receive)
+}
+
+// TrimVersion returns the encoded messages in the header of a link message of LinkKind.
+func TrimVersion(header []byte) (messages []byte, err error) {
 	reader := wire.NewReader(header)
 	if version := reader.ReadUint8(); version != wireVersion {
-		return fmt.Errorf("replication message has version %d, expected %d", version, wireVersion)
+		return nil, fmt.Errorf("replication message has version %d, expected %d", version, wireVersion)
 	}
-	for reader.Len() > 0 {
+	return reader.ReadRemaining(), nil
+}
+
+// DecodeMessages is Decode for a result of TrimVersion, or any concatenation of the messages that SplitMessages finds in one.
+func DecodeMessages(messages, payload []byte, receive func(Message)) error {
+	for reader := wire.NewReader(messages); reader.Len() > 0; {
 		message := ReadMessage(&reader, payload)
 		if err := reader.Err(); err != nil {
 			return err
@@ -131,6 +146,26 @@ func Decode(header, payload []byte, receive func(Message)) error {
 	}
 	return nil
 }
+
+// SplitMessages calls visit with each of the encoded messages, and its channel. Both alias messages.
+func SplitMessages(messages, payload []byte, visit func(channel, message []byte)) error {
+	scratch := scratchMessages.Get().(*Message)
+	defer scratchMessages.Put(scratch)
+	for reader := wire.NewReader(messages); reader.Len() > 0; {
+		start := len(messages) - reader.Len()
+		channel := scratch.read(&reader, payload)
+		clear(scratch.Records)
+		*scratch = Message{Records: scratch.Records[:0], slots: scratch.slots[:0]}
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		visit(channel, messages[start:len(messages)-reader.Len()])
+	}
+	return nil
+}
+
+// scratchMessages has values of *Message whose slices are empty.
+var scratchMessages = sync.Pool{New: func() any { return &Message{} }}
 
 // DescribeLink returns the fields of a PeerState that follow from the status of the link to the peer.
 func DescribeLink(status *link.Status) PeerState {
