@@ -12,7 +12,7 @@ topology:
     - {from: washington, to: frankfurt, ms: 91}
     - {from: dallas, to: frankfurt, ms: 123}
   sites:
-    - {name: boston, region: washington, round_trip_ms: 15}
+    - {name: boston, region: washington, round_trip_ms: 15, nodes: 2}
 channels:
   - {name: shows, count: 1000, regions: [washington], frame_rate: 15, drain_timeout: 2s}
 viewers:
