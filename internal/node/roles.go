@@ -52,7 +52,7 @@ func (n *node) addAPI() error {
 	}
 	n.services = append(n.services, server.Run)
 	if n.env.Self.Role == cluster.RoleRegistry {
-		n.services = append(n.services, server.NewRevocationRecorder())
+		n.services = append(n.services, server.NewRevocationRecorder(), server.CompleteDeletions)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func (q channelQuery) compareChannels(a, b activeChannel) (order int) {
 // counts those of them that match search and region.
 func (q channelQuery) selectChannels(channels []*cluster.Channel, describe func(*cluster.Channel) controller.ChannelActivity) (matches []activeChannel, unknownCount int) {
 	for _, channel := range channels {
-		if channel.Deleted || !strings.Contains(strings.ToLower(channel.ID), q.search) || channel.Region != cmp.Or(q.region, channel.Region) {
+		if channel.AppearsDeleted() || !strings.Contains(strings.ToLower(channel.ID), q.search) || channel.Region != cmp.Or(q.region, channel.Region) {
 			continue
 		}
 		activity := describe(channel)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -178,6 +177,9 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.registry.GetRevision(r.Context()); err != nil {
 		return err
 	}
+	if err := s.waitForUnusedID(r.Context(), request.ID); err != nil {
+		return err
+	}
 	region, replicas, err := s.chooseReplicas(r.Context(), request.ID, request.Region)
 	if err != nil {
 		return err
@@ -189,7 +191,9 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	channel, err := s.registry.PutChannel(r.Context(), request.ID, func(channel *cluster.Channel) error {
-		if channel.Revision > 0 && !channel.Deleted {
+		if channel.IsDeleting {
+			return newDeletingError(request.ID)
+		} else if channel.Revision > 0 && !channel.Deleted {
 			return httpjson.Errorf(http.StatusConflict, "channel %q already exists", request.ID)
 		}
 		replicaSet := cluster.ReplicaSet{Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
@@ -317,13 +321,13 @@ func (s *Server) confirmDirectory(ctx context.Context) error {
 // only if the channel is unknown here.
 func (s *Server) findChannel(r *http.Request) (*cluster.Channel, error) {
 	id := r.PathValue("id")
-	if channel, found := s.env.Directory.FindChannel(id); found {
+	if channel, found := s.env.Directory.FindChannel(id); found && !channel.IsDeleting {
 		return channel, nil
 	}
 	if err := s.refreshDirectory(r.Context()); err != nil {
 		return nil, err
 	}
-	if channel, found := s.env.Directory.FindChannel(id); found {
+	if channel, found := s.env.Directory.FindChannel(id); found && !channel.IsDeleting {
 		return channel, nil
 	}
 	return nil, addStatus(fmt.Errorf("%w: %.80q", registry.ErrUnknownChannel, id))
@@ -377,6 +381,9 @@ const maxEndClockError = time.Second
 // commitChange commits change to the channel called id, and propagates it.
 func (s *Server) commitChange(ctx context.Context, id string, propagate propagation, change func(*cluster.Channel) error) (*cluster.Channel, error) {
 	channel, err := s.registry.UpdateChannel(ctx, id, func(channel *cluster.Channel) error {
+		if channel.IsDeleting {
+			return fmt.Errorf("%w: %q", registry.ErrUnknownChannel, id)
+		}
 		wasEnded := channel.Ended
 		err := change(channel)
 		if channel.Ended && !wasEnded {
@@ -399,7 +406,7 @@ func (s *Server) changeChannel(w http.ResponseWriter, r *http.Request, streamKey
 	if err != nil {
 		return err
 	}
-	if channel.Deleted {
+	if channel.AppearsDeleted() {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
@@ -431,36 +438,10 @@ func (s *Server) endChannel(w http.ResponseWriter, r *http.Request) error {
 	return s.changeChannel(w, r, "", s.enforceForHosts, channelSettings{Ended: new(true)}.applyTo)
 }
 
-func (s *Server) recordDeletion(channel *cluster.Channel) {
-	channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: s.env.Transport.Now().UTC(), Replicas: channel.Replicas}
-}
-
 // clearDeletedPlacement removes a pin or reservation that a node set before it learned of the deletion of channel id.
 func (s *Server) clearDeletedPlacement(ctx context.Context, id string) error {
 	if !s.env.Directory.GetChannelRecord(id).Deleted {
 		return nil
 	}
 	return controller.ClearChannel(ctx, s.env, s.registry, id)
-}
-
-func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
-	if _, err := s.registry.GetRevision(r.Context()); err != nil {
-		return err
-	}
-	if err := s.saveFramesBeforeDeletion(r.Context(), r.PathValue("id")); err != nil {
-		return err
-	}
-	if err := controller.ClearChannel(r.Context(), s.env, s.registry, r.PathValue("id")); err != nil {
-		return err
-	}
-	err := s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
-		channel.Deleted, channel.StreamKeyHash = true, ""
-		s.recordDeletion(channel)
-		return nil
-	})
-	// The 404 of a repeated request also tells the caller that the deletion is in force.
-	if tombstone := s.env.Directory.GetChannelRecord(r.PathValue("id")); errors.Is(err, registry.ErrUnknownChannel) && tombstone.Deleted {
-		return cmp.Or(s.enforceForHosts(r.Context(), &tombstone), err)
-	}
-	return err
 }

@@ -5,30 +5,57 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/network/transport"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
+	"github.com/sobel-market/livedge/internal/node/registry"
 )
 
-func TestDeletionThatWaitsForUnsavedFramesMakesTheChannelPrivate(t *testing.T) {
+func TestChannelWithUnsavedFramesCanBeDeleted(t *testing.T) {
 	f := startRemovalFixture(t)
 	var isSaved atomic.Bool
 	f.serveUnsavedFrames(func() bool { return !isSaved.Load() })
-	f.requireStatus(http.StatusServiceUnavailable, "a", "DELETE /v1/channels/ch0", "")
-	record := f.Node("a").Directory.GetChannelRecord("ch0")
-	require.True(t, record.Ended && record.Private && !record.Deleted, "%+v", record)
-	isSaved.Store(true)
+	f.startDeletionCompleter()
 	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	for _, request := range []string{"GET /v1/channels/ch0", "GET /v1/channels/ch0/recording.json", "POST /v1/channels/ch0/end", "DELETE /v1/channels/ch0"} {
+		f.requireStatus(http.StatusNotFound, "a", request, "")
+	}
+	f.requireStatus(http.StatusNotFound, "a", "PATCH /v1/channels/ch0", `{"ended":false}`)
+	require.NotContains(t, string(f.requireStatus(http.StatusOK, "a", "GET /v1/channels", "")), "ch0")
+	require.Eventually(t, func() bool { return f.Node("edge").Directory.GetChannelRecord("ch0").Deleted }, time.Minute, time.Millisecond)
+	require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, "a", "POST /v1/channels", `{"id":"ch0"}`)), "not saved for the archive")
+	record := f.Node("b").Directory.GetChannelRecord("ch0")
+	require.True(t, record.Ended && record.Private && record.StreamKeyHash == "" && !record.Deleted, "the replicas must continue: %+v", record)
+
+	isSaved.Store(true)
+	require.Eventually(t, func() bool { return f.Node("b").Directory.GetChannelRecord("ch0").Deleted }, time.Minute, time.Millisecond)
+	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
 }
 
-func TestChannelWithUnsavedFramesCanBeDeleted(t *testing.T) {
-	knownbug.ExpectFailure(t, "HANG-30", func(t *testing.T) {
-		f := startRemovalFixture(t)
-		f.serveUnsavedFrames(func() bool { return true })
-		f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
-	})
+func TestChannelThatIsDeletedWithoutAQuorumKeepsItsReplicas(t *testing.T) {
+	f := startRemovalFixture(t)
+	f.Node("a").Config.Archive = "file:///archive"
+	var hasQuorum atomic.Bool
+	for _, name := range []string{"a", "b", "c"} {
+		transport.Serve(f.Node(name).Transport, "ingest.HasUnsavedFrames", func(context.Context, string, string) (bool, error) {
+			if name != "a" && !hasQuorum.Load() {
+				return false, context.DeadlineExceeded
+			}
+			return false, nil
+		})
+	}
+	f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+	require.False(t, f.Node("a").Directory.GetChannelRecord("ch0").Deleted)
+	hasQuorum.Store(true)
+	require.Contains(t, string(f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)), `"generation":1`)
+}
+
+func (f *registryFixture) startDeletionCompleter() {
+	node := f.Node("registry")
+	server := &Server{env: node.Environment, registry: registry.NewClient(node.Environment)}
+	node.Run(server.CompleteDeletions)
 }
 
 func (f *registryFixture) serveUnsavedFrames(hasUnsavedFrames func() bool) {

@@ -74,6 +74,9 @@ type Channel struct {
 	Ended bool `json:"ended,omitempty"`
 	// EndedAt is the cluster time of the latest end, also after a reopening. No show or host session from before it continues.
 	EndedAt time.Time `json:"ended_at,omitzero"`
+	// IsDeleting marks a deleted channel whose replicas may still have to save frames for the archive. It
+	// is ended, private and has no stream key. The API treats it as a tombstone, and edges get it as one.
+	IsDeleting bool `json:"deleting,omitempty"`
 	// Deleted marks a tombstone. A channel that is created again under the same
 	// ID starts at the next generation.
 	Deleted  bool          `json:"deleted,omitempty"`
@@ -94,6 +97,9 @@ type Channel struct {
 	// FirstGeneration is set once the record no longer has the set of the channel's first generation.
 	FirstGeneration *uint32 `json:"first_generation,omitempty"`
 }
+
+// AppearsDeleted reports whether the channel does not exist for its users.
+func (c *Channel) AppearsDeleted() bool { return c.Deleted || c.IsDeleting }
 
 // GetRelease returns the channel's release policy.
 func (c *Channel) GetRelease() Release { return cmp.Or(c.Release, ReleaseSaved) }

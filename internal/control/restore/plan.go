@@ -106,7 +106,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 				mergeWithdrawals(&channel, record.Channel)
 			}
 		}
-		if latest := copies[len(copies)-1]; latest.Deleted || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
+		if latest := copies[len(copies)-1]; latest.AppearsDeleted() && !channel.IsDeleting || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
 			closeDeletedChannel(&channel, latest.Channel, in.now)
 			result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
 		} else {
@@ -126,7 +126,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		state.Apply(cluster.Update{Settings: []cluster.Setting{revoked}})
 	}
 	for _, channel := range newest.Channels {
-		if _, isRestored := state.FindChannel(channel.ID); !isRestored && !channel.Deleted {
+		if _, isRestored := state.FindChannel(channel.ID); !isRestored && !channel.AppearsDeleted() {
 			result.DroppedChannels = append(result.DroppedChannels, channel.ID)
 		}
 	}

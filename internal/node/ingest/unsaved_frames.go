@@ -17,7 +17,7 @@ const (
 // A deletion stops replication, so the archive gets only what is in saved parts by then.
 //
 // Any majority of the replicas includes one that holds each released chunk, so a majority without such chunks settles
-// it. The result is also false if no majority answers, because no frame can be saved then.
+// it. If no majority answers, any replica may have some. A removed node has none, and one of an earlier release cannot tell.
 func HasUnsavedFrames(ctx context.Context, env *service.Environment, channel string) bool {
 	record, found := env.Directory.FindChannel(channel)
 	if !found {
@@ -33,8 +33,12 @@ func HasUnsavedFrames(ctx context.Context, env *service.Environment, channel str
 	responses := make(chan response, len(replicas))
 	for _, name := range replicas {
 		go func() {
+			if env.Directory.Members().IsRemoved(name) {
+				responses <- response{}
+				return
+			}
 			hasFrames, err := transport.Call[string, bool](ctx, env.Transport, name, methodHasUnsavedFrames, channel)
-			responses <- response{hasFrames, err}
+			responses <- response{hasFrames, transport.IgnoreUnknownMethod(err)}
 		}()
 	}
 	answerCounts := map[bool]int{}
@@ -45,7 +49,7 @@ func HasUnsavedFrames(ctx context.Context, env *service.Environment, channel str
 			}
 		}
 	}
-	return answerCounts[true]+answerCounts[false] > len(replicas)/2
+	return answerCounts[true] > 0 || env.Config.Archive != ""
 }
 
 // serveHasUnsavedFrames also answers true for a running show, which may release further chunks.
