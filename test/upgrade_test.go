@@ -43,8 +43,12 @@ func TestOpensStateDirectoriesOfEarlierReleases(t *testing.T) {
 func startOnCopy(t *testing.T, state fs.FS) *launcher.Cluster {
 	stateDirectory := t.TempDir()
 	require.NoError(t, os.CopyFS(stateDirectory, state))
+	return startOnDirectory(t, stateDirectory, "")
+}
+
+func startOnDirectory(t *testing.T, stateDirectory, archiveURL string) *launcher.Cluster {
 	running, err := launcher.Start(t.Context(), launcher.Options{
-		Binary: getBinary(t), StateDirectory: stateDirectory,
+		Binary: getBinary(t), StateDirectory: stateDirectory, Archive: archiveURL,
 		ConfigureNode: func(_ cluster.Node, settings *config.Node) { settings.Retention = 100 * 365 * 24 * time.Hour },
 	})
 	require.NoError(t, err)
