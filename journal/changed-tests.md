@@ -104,7 +104,7 @@ Four testers, models, read the changes to existing tests. They wrote none of the
 | Test | Change | Verdict |
 |---|---|---|
 | `checkSiteLoss` in `test/frames` | No skip, and shows that end or have no next host. It settles for 75 s, not 45, and imitates the election | Stricter overall |
-| The viewer of `test/frames` | It releases chunks by the product's `AllowsChunk`, as an edge does | **Looser:** `checkViewers` no longer sees the chunks that this rejects |
+| The viewer of `test/frames` | It releases chunks by the product's `AllowsChunk`, as an edge does | Was looser, because `checkViewers` did not see the chunks that this rejects. Each replica now also has the original viewer, which takes them |
 | `TestAudioThatResumesFromItsOldTimestampStaysAligned` | A pause of 140 ms was corrected after two sender reports, not one | Was looser. [The system is fixed](bugs/loss-44-source-protocols.md), and the original assertions are back |
 | Two vectors of `ladder.json` | A second collapse ends the delegation, and a proxy's lag is 1,100 ms, not 700 | **Looser** |
 | `TestViewerStepsDownByItselfBehindAProxy` | The proxy is visible, with the same 1.5 s. A new case with a hidden proxy allows 2 s | **Looser** for a hidden proxy |

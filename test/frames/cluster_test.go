@@ -258,7 +258,9 @@ func (n *node) tick() {
 		n.origin.tick()
 	}
 	n.streamer.tick()
-	n.streamer.viewer.takeParts()
+	for _, v := range n.streamer.viewers {
+		v.takeParts()
+	}
 }
 
 // runLater calls run outside the machine's call, unless the node has crashed by then.

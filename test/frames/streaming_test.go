@@ -47,14 +47,14 @@ func drawStreamingOptions(random *rand.Rand) streamingOptions {
 type streamer struct {
 	*node
 	machine *streaming.Machine
-	viewer  *viewer
+	viewers []*viewer
 	// flushAt is when the chunk log has flushed what is queued.
 	flushAt, overdueAt time.Time
 	lastSequence       uint64
 }
 
 func (n *node) startStreamer() {
-	n.streamer = &streamer{node: n, viewer: n.addViewer(n.name)}
+	n.streamer = &streamer{node: n, viewers: n.addViewers(n.name)}
 	n.streamer.machine = streaming.NewMachine(n.machine, n.streamer)
 	for _, sequence := range slices.Sorted(maps.Keys(n.chunkLog)) {
 		n.streamer.lastSequence = sequence
@@ -183,10 +183,16 @@ func (s *streamer) OnChunk(chunk *media.Chunk) {
 	if promised := s.node.machine.GetStatus(s.getStream()).Epoch; media.GenerationOf(chunk.Epoch) == s.generation && uint64(uint32(chunk.Epoch)) < promised && s.origin == nil {
 		s.t.Errorf("%s passes on a chunk of epoch %d after it has promised epoch %d", s.name, uint32(chunk.Epoch), promised)
 	}
-	s.viewer.addChunk(chunk)
+	for _, v := range s.viewers {
+		v.addChunk(chunk)
+	}
 }
 
-func (s *streamer) OnChunksSaved(notice *media.ChunkNotice) { s.viewer.addNotice(notice) }
+func (s *streamer) OnChunksSaved(notice *media.ChunkNotice) {
+	for _, v := range s.viewers {
+		v.addNotice(notice)
+	}
+}
 
 func (o *origin) ListStreamedTracks() media.TrackSet {
 	return o.node.streamer.machine.ListStreamedTracks(o.stream)

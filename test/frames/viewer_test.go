@@ -25,6 +25,8 @@ type viewer struct {
 	// furthestChunk is the taken chunk that ends last in the current show and generation, or nil. mapping is that of the latest entry with frames.
 	furthestChunk *media.Chunk
 	mapping       mapping
+	// takesEveryChunk is true for a viewer that also takes the released chunks that an edge withholds.
+	takesEveryChunk bool
 }
 
 // mapping gives the frames of a session their positions.
@@ -45,9 +47,10 @@ type receivedFrame struct {
 	isSaved, isStreamed bool
 }
 
-func (c *cluster) addViewer(name string) *viewer {
-	added := &viewer{cluster: c, name: name}
-	c.viewers = append(c.viewers, added)
+// addViewers returns a viewer behind an edge, and one that takes every chunk.
+func (c *cluster) addViewers(name string) []*viewer {
+	added := []*viewer{{cluster: c, name: name}, {cluster: c, name: name, takesEveryChunk: true}}
+	c.viewers = append(c.viewers, added...)
 	return added
 }
 
@@ -77,8 +80,8 @@ func (v *viewer) takeChunks() {
 		count = len(v.released)
 		v.released = slices.DeleteFunc(v.released, func(chunk *media.Chunk) bool {
 			position := v.cursors[chunk.Track]
-			if position.isDecodable && position.session == chunk.Session && chunk.FirstFrame <= position.next && chunk.Epoch == v.epoch && v.lastEntry.AllowsChunk(chunk) {
-				if v.furthestChunk == nil || chunk.End() > v.furthestChunk.End() {
+			if position.isDecodable && position.session == chunk.Session && chunk.FirstFrame <= position.next && (v.takesEveryChunk || chunk.Epoch == v.epoch && v.lastEntry.AllowsChunk(chunk)) {
+				if !v.takesEveryChunk && (v.furthestChunk == nil || chunk.End() > v.furthestChunk.End()) {
 					v.furthestChunk = chunk
 				}
 				v.takeFrames(chunk.Track, chunk.Session, chunk.FirstFrame, v.cluster.decodeFrames(chunk.Payload), receivedFrame{isSaved: !chunk.IsImmediate, isStreamed: true})
