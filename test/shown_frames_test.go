@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,21 +29,25 @@ import (
 type streamedShow struct {
 	*apiClient
 	directory string
+	channel   launcher.Channel
 	publisher atomic.Pointer[client.Publisher]
 	// isAheadOfEntries is true while the viewer has audio that the next entry will name, which is not due yet.
 	isAheadOfEntries atomic.Bool
 
-	mutex sync.Mutex // guards shownAudio
+	mutex sync.Mutex // guards shownAudio and shownData
 	// shownAudio has the numbers of the audio frames that the viewer got in chunks.
 	shownAudio []uint64
+	// shownData has those frames.
+	shownData [][]byte
 }
 
-func startStreamedShow(t *testing.T) *streamedShow {
+func startStreamedShow(t *testing.T, reconnectWindow time.Duration) *streamedShow {
 	s := &streamedShow{directory: t.TempDir()}
 	s.apiClient = newAPIClient(t, startCluster(t, launcher.Options{
-		Archive: "file://" + s.directory, ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 5 * time.Second },
+		Archive: "file://" + s.directory, ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = reconnectWindow },
 	}))
-	startHost(t, s.Cluster, createChannel(t, s.Cluster, "auction", "east"), func(options *host.Options) {
+	s.channel = createChannel(t, s.Cluster, "auction", "east")
+	startHost(t, s.Cluster, s.channel, func(options *host.Options) {
 		useLowBitrates(options)
 		options.OnStart = s.publisher.Store
 	})
@@ -55,7 +61,7 @@ func startStreamedShow(t *testing.T) *streamedShow {
 			defer s.mutex.Unlock()
 			for _, frame := range frames {
 				if stamp, found := synthetic.ReadAudioStamp(frame.Data); found {
-					s.shownAudio = append(s.shownAudio, stamp.Index)
+					s.shownAudio, s.shownData = append(s.shownAudio, stamp.Index), append(s.shownData, bytes.Clone(frame.Data))
 					lead := media.TicksToDuration(frame.DecodeTime, 48000) - entryEnd
 					s.isAheadOfEntries.Store(len(s.shownAudio) > 100 && lead > 0 && lead < 100*time.Millisecond)
 				}
@@ -93,18 +99,27 @@ func (s *streamedShow) waitForShownAudio(t *testing.T) {
 	})
 }
 
-func TestShownFramesAreArchivedAfterAllReplicasRestartWithoutAHost(t *testing.T) {
-	t.Parallel()
-	s := startStreamedShow(t)
+// killHostAndReplicas leaves the frames after the last saved part in the replicas' chunk logs.
+func (s *streamedShow) killHostAndReplicas(t *testing.T) {
 	s.publisher.Load().Close()
 	var faults sync.WaitGroup
 	for _, node := range s.WithRole(cluster.RoleRegional) {
 		faults.Go(func() { require.NoError(t, s.Kill(t.Context(), node.Name)) })
 	}
 	faults.Wait()
+}
+
+func (s *streamedShow) restartReplicas(t *testing.T) {
 	for _, node := range s.WithRole(cluster.RoleRegional) {
 		require.NoError(t, s.Restart(t.Context(), node.Name, ""))
 	}
+}
+
+func TestShownFramesAreArchivedAfterAllReplicasRestartWithoutAHost(t *testing.T) {
+	t.Parallel()
+	s := startStreamedShow(t, 5*time.Second)
+	s.killHostAndReplicas(t)
+	s.restartReplicas(t)
 	s.waitForShownAudio(t)
 	waitForShows(t, s.Cluster, "auction", hasOneEndedShow)
 	s.waitForShowState("auction", "ended")
@@ -112,7 +127,7 @@ func TestShownFramesAreArchivedAfterAllReplicasRestartWithoutAHost(t *testing.T)
 
 func TestShownFramesOfADeletedLiveChannelAreArchived(t *testing.T) {
 	t.Parallel()
-	s := startStreamedShow(t)
+	s := startStreamedShow(t, 5*time.Second)
 	s.publisher.Load().Close()
 	waitUntil(t, time.Minute, func() error {
 		if status, body := s.send("DELETE /v1/channels/auction", ""); status == 503 {
@@ -122,4 +137,59 @@ func TestShownFramesOfADeletedLiveChannelAreArchived(t *testing.T) {
 	})
 	s.call(404, "GET /v1/channels/auction", "")
 	s.waitForShownAudio(t)
+}
+
+func TestShownFramesOfAChannelThatIsDeletedWithoutAQuorumAreArchived(t *testing.T) {
+	t.Parallel()
+	s := startStreamedShow(t, 5*time.Second)
+	s.killHostAndReplicas(t)
+	require.Contains(t, string(s.call(503, "DELETE /v1/channels/auction", "")), "committed but not yet in force")
+	s.restartReplicas(t)
+	s.waitForShownAudio(t)
+	s.call(404, "GET /v1/channels/auction", "")
+	waitUntil(t, time.Minute, func() error {
+		if status, body := s.send("POST /v1/channels", `{"id":"auction"}`); status != 201 {
+			return fmt.Errorf("the ID is not free: %s", body)
+		}
+		return nil
+	})
+}
+
+func TestShownFramesAreRecordedWhenAHostFollowsALongOutage(t *testing.T) {
+	t.Parallel()
+	const outage = 10 * time.Minute
+	// The host returns within the reconnect window, which starts again with the replicas.
+	s := startStreamedShow(t, 2*time.Minute)
+	s.killHostAndReplicas(t)
+	killedAt := time.Now()
+	rangeEnd := killedAt.Add(time.Second).UTC().Format(time.RFC3339)
+	s.restartReplicas(t)
+	replicas := s.WithRole(cluster.RoleRegional)
+	for _, node := range replicas {
+		require.NoError(t, s.WaitUntilReady(t.Context(), node.Name))
+	}
+	for _, node := range replicas {
+		stepClocks(t, s.Cluster, node.Region, outage)
+	}
+	waitUntil(t, time.Minute, func() error {
+		for _, node := range replicas {
+			if offset := readClockOffset(t, node); math.Abs(offset) > 1 {
+				return fmt.Errorf("node %s has the clock offset %.0f s", node.Name, offset)
+			}
+		}
+		return nil
+	})
+	startHost(t, s.Cluster, s.channel, useLowBitrates)
+	s.waitForShowState("auction", "live")
+	waitUntil(t, time.Minute, func() error {
+		status, file := s.send("GET /v1/channels/auction/recording.mp4?to="+rangeEnd, "")
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for position, data := range s.shownData {
+			if stamp, _ := synthetic.ReadAudioStamp(data); stamp.CaptureTime.Before(killedAt) && !bytes.Contains(file, data) {
+				return fmt.Errorf("the recording, with status %d, lacks the shown audio frame %d", status, s.shownAudio[position])
+			}
+		}
+		return nil
+	})
 }

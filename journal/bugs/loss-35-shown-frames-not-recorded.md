@@ -19,8 +19,8 @@
 
 **Cost.** After a restart of several replicas without a host, the frames are saved when the reconnect window ends, and the channel gets a new generation. A deletion asks the replicas once, and that of a live channel with an archive also waits for the show's end. By the catalog's rules, frames that are restored over 7 minutes late form a short show of their own; this was not run.
 
-**Regression.** The tester of this fix, a model, found that a deletion answers 503 for as long as full disks or capped links keep video unsaved, while the replay stayed public. The channel now becomes private when the wait ends (`TestDeletionThatWaitsForUnsavedFramesMakesTheChannelPrivate`, which failed first). The 503 remains as HANG-30, because deleting at once loses the frames.
+**Regression.** The tester of this fix, a model, found that a deletion answers 503 for as long as full disks or capped links keep video unsaved, while the replay stayed public. The channel now becomes private when the wait ends (`TestDeletionThatWaitsForUnsavedFramesMakesTheChannelPrivate`, which failed first). The 503 was [HANG-30](hang-30-deletion-waits-for-unsaved-frames.md).
 
-**Still open.** If a channel has no quorum for over 5.5 minutes and its log then continues, with a host or with holds, readers would not look for a record that far from its frames, so the origin discards them (`TestRestoredFrameIsSavedWhenAHostContinuesAfterALongOutage`). A channel that is deleted while no majority of its replicas answers loses them too.
+**[Fixed later](loss-35-long-outage.md).** If a channel has no quorum for over 5.5 minutes and its log then continues, with a host or with holds, readers would not look for a record that far from its frames, so the origin discards them (`TestRestoredFrameIsSavedWhenAHostContinuesAfterALongOutage`). A channel that is deleted while no majority of its replicas answers loses them too.
 
 **Tests.** `TestShownFrameSurvivesTheLossOfTheOriginWithTheHost` has no skip, and also ends shows and leaves out the next host: 92 of 300 seeds failed before, and 0 of 600 after. It imitates the election, so `TestShownFramesAreArchivedAfterAllReplicasRestartWithoutAHost` and `TestShownFramesOfADeletedLiveChannelAreArchived` run real processes. Both fail with 5237dcef. `TestAdoptedSessionSavesRestoredFramesWithinReachAfterAnyOutage` covers outages of up to a day.

@@ -107,13 +107,18 @@ func (c *Cutter) carryBacklog(now time.Time) {
 	case c.last == nil && (finish == nil || !finish.EndShow):
 		c.openShow(now)
 	case !now.Before(c.backlog.carrierDueAt):
-		// Readers look for a record among the entries that were captured around or after its frames.
-		next := c.planHold(closingHoldDuration)
-		if next.endsShow = true; c.last != nil {
-			next.skippedDuration = max(c.backlog.findLatestCaptureTime().Sub(findCaptureEnd(c.last)), 0)
-		}
-		c.writeEntry(next, now)
+		c.writeCarrier(now)
 	}
+}
+
+// writeCarrier writes an entry only for its backlog records. It neither starts a show nor ends a live one.
+func (c *Cutter) writeCarrier(now time.Time) {
+	// Readers look for a record among the entries that were captured around or after its frames.
+	next := c.planHold(closingHoldDuration)
+	if next.endsShow = !c.IsLive(); c.last != nil {
+		next.skippedDuration = max(c.backlog.findLatestCaptureTime().Sub(findCaptureEnd(c.last)), 0)
+	}
+	c.writeEntry(next, now)
 }
 
 // scheduleCarrier takes each entry that ends a show or follows one. Viewers get HoldDelay to play a show to its end.

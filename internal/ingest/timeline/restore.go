@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"time"
 
@@ -63,6 +64,25 @@ func (c *Cutter) AdoptEndedSession(sessionID uint64, now time.Time) {
 		c.session, c.resumedAt = newSession(sessionID, now), now
 		c.session.isAdopted, c.session.finish = true, &publish.Finish{EndShow: true}
 	}
+}
+
+// LongOutage is the age of the latest entry from which the next one can be too late for the frames around it.
+const LongOutage = resendWindow
+
+// RestoreAfterOutage saves runs, which precede a LongOutage, in entries that continue the capture times from before it. Call it
+// before any other entry is written. In a generation without entries, those end the show of previousSession, as for AdoptEndedSession.
+func (c *Cutter) RestoreAfterOutage(runs []media.BacklogRun, previousSession uint64, now time.Time) (err error) {
+	c.AdoptEndedSession(previousSession, now)
+	wasAdopted := c.session.isAdopted
+	c.session.isAdopted = true
+	defer func() { c.session.isAdopted = wasAdopted }()
+	for _, run := range runs {
+		err = errors.Join(err, c.RestoreFrames(run, now))
+	}
+	for c.backlog.hasFrames() {
+		c.writeCarrier(now)
+	}
+	return err
 }
 
 // RestoreFrames queues the missing frames of run for a backlog record. It does nothing

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // restoreAudio gives the cutter one audio frame that was captured at capturedAt, and lets it save that.
@@ -55,13 +54,30 @@ func TestAdoptedSessionSavesRestoredFramesWithinReachAfterAnyOutage(t *testing.T
 }
 
 func TestRestoredFrameIsSavedWhenAHostContinuesAfterALongOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-35", func(t *testing.T) {
-		s, session := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro())
-		s.publish(generateAudio(48000, 0, 2*time.Second))
-		s.restoreAudio(session, 9, testStart.Add(-10*time.Minute))
-		s.finish(true)
-		s.findCarrier(session, 9)
-	})
+	for _, outage := range []time.Duration{LongOutage, 10 * time.Minute, 24 * time.Hour} {
+		for _, hasEntries := range []bool{true, false} {
+			t.Run(fmt.Sprint(outage, hasEntries), func(t *testing.T) {
+				s := newSimulation(t)
+				if s.session = uint64(testStart.UnixMicro()); hasEntries {
+					s.publish(generateAudio(48000, 0, 2*time.Second))
+					s.failOver()
+				}
+				capturedAt := s.getTime()
+				s.now += outage
+				s.startCutter()
+				frames := []media.SourceFrame{{Number: 9000, DecodeTime: capturedAt.Sub(media.GetSessionStart(s.session)), CaptureTime: capturedAt, Keyframe: true, Data: []byte{1, 2}}}
+				runs := []media.BacklogRun{{Session: s.session, Config: *newAudioConfig(48000), Frames: frames}}
+				require.NoError(t, s.cutter.RestoreAfterOutage(runs, s.session, s.getTime()))
+				resumedAt := s.getTime()
+				s.publish(generateAudio(48000, s.now, s.now+2*time.Second))
+				s.cutter.Finish(true, s.getTime())
+				carrier := s.findCarrier(runs[0].Session, 9000)
+				require.WithinRange(t, carrier.CaptureTime, capturedAt.Add(-time.Second), capturedAt.Add(media.BacklogReach-time.Second))
+				require.Equal(t, !hasEntries, carrier.EndOfShow)
+				require.WithinDuration(t, resumedAt.Add(2*time.Second), s.records[len(s.records)-1].Entry.CaptureTime, time.Second)
+			})
+		}
+	}
 }
 
 func TestEntryCarriesNoFramesFromLongAfterItsCaptureTime(t *testing.T) {

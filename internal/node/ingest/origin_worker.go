@@ -88,7 +88,9 @@ func notify(wake chan<- struct{}) {
 func (w *originWorker) run(recordRefreshed <-chan struct{}) {
 	// A slot that is saved while the log is read has a notice in the queue.
 	w.origin.OnSaved(w.queueNotice)
-	w.startShow(readInheritedLog(w.origin), recordRefreshed)
+	log, hasShow := readInheritedLog(w.origin), make(chan struct{})
+	w.startShow(log, w.startOutageRestore(log, recordRefreshed, hasShow))
+	close(hasShow)
 	for {
 		select {
 		case <-w.wake:

@@ -134,6 +134,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	replicas.OnOrigin(s.runOrigin)
 	replicas.SetFrameSaver(s.saveFrames)
 	transport.Serve(env.Transport, methodSaveFrames, s.serveSaveFrames)
+	transport.Serve(env.Transport, methodListOutageFrames, s.serveListOutageFrames)
 	transport.Serve(env.Transport, methodHasUnsavedFrames, s.serveHasUnsavedFrames)
 	transport.Serve(env.Transport, methodGetShowStatus, s.serveGetShowStatus)
 	transport.Serve(env.Transport, methodListEventEntries, s.serveListEventEntries)
@@ -294,7 +295,7 @@ func (s *Service) refreshRecord(ctx context.Context, channel string) error {
 // checkStreamKey returns a publish.Refusal unless record, which may be nil, accepts streamKey.
 func checkStreamKey(record *cluster.Channel, streamKey string) error {
 	switch {
-	case record == nil || record.Deleted:
+	case record == nil || record.AppearsDeleted():
 		return client.ErrUnknownChannel
 	case record.Ended:
 		return errChannelEnded

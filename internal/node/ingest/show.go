@@ -52,7 +52,7 @@ type show struct {
 	eventLimiter eventLimiter
 	transcoding  transcodingStage
 	// recordRefreshed is closed once the directory has every withdrawal of access
-	// that this node may have missed. The origin writes no entry before that.
+	// that this node may have missed, and the frames from before a long outage are restored. The origin writes no entry before that.
 	recordRefreshed <-chan struct{}
 	// entrySaved is closed when the next entry is saved. It is nil while nothing waits for that.
 	entrySaved chan struct{}

@@ -66,13 +66,25 @@ func (s *Service) HasUnsettledChunks(channel string) (hasChunks bool) {
 	return hasChunks
 }
 
+// ListUnsettledChunks returns the overdue chunks of every generation of channel.
+func (s *Service) ListUnsettledChunks(channel string) (chunks []*media.SourceChunk) {
+	var streams []replication.StreamID
+	s.call(channel, func() { streams = s.findShard(channel).streaming.ListOverdueStreams() })
+	for _, stream := range streams {
+		if stream.Channel == channel {
+			chunks = append(chunks, s.settleOverdueChunks(stream)...)
+		}
+	}
+	return chunks
+}
+
 func (s *Service) listOverdueChunks(stream replication.StreamID) (chunks []*media.SourceChunk) {
 	s.call(stream.Channel, func() { chunks = s.findShard(stream.Channel).streaming.ListOverdueChunks(stream) })
 	return chunks
 }
 
-// saveOverdueChunks returns the age of a chunk that it has offered to the origin, or 0.
-func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) (age time.Duration) {
+// settleOverdueChunks drops the chunks that need no origin, and returns the others.
+func (s *Service) settleOverdueChunks(stream replication.StreamID) []*media.SourceChunk {
 	s.settleFromLog(stream, s.listOverdueChunks(stream))
 	now, maxAge := s.env.Transport.Now(), s.env.Config.Retention
 	if s.env.Config.Archive != "" {
@@ -82,7 +94,12 @@ func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.Stre
 	s.settleChunks(stream, slices.DeleteFunc(s.listOverdueChunks(stream), func(chunk *media.SourceChunk) bool {
 		return now.Sub(chunk.CaptureTime) < maxAge
 	}))
-	chunks := s.listOverdueChunks(stream)
+	return s.listOverdueChunks(stream)
+}
+
+// saveOverdueChunks returns the age of a chunk that it has offered to the origin, or 0.
+func (s *Service) saveOverdueChunks(ctx context.Context, stream replication.StreamID) (age time.Duration) {
+	chunks, now := s.settleOverdueChunks(stream), s.env.Transport.Now()
 	if len(chunks) == 0 || s.saveFrames == nil || ctx.Err() != nil {
 		return 0
 	}
