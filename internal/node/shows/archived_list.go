@@ -18,9 +18,13 @@ func (c *channel) formatListName() string {
 	return fmt.Sprintf("shows.%d.v1.json", c.key.FirstGeneration)
 }
 
-// fetchArchivedList returns an empty list if the archive has none.
 func (c *channel) fetchArchivedList(ctx context.Context) (*catalog.Catalog, error) {
-	content, err := c.fetchFile(ctx, "", c.formatListName())
+	return c.fetchCatalog(ctx, "", c.formatListName())
+}
+
+// fetchCatalog returns an empty catalog if the archive has no such file.
+func (c *channel) fetchCatalog(ctx context.Context, showID, name string) (*catalog.Catalog, error) {
+	content, err := c.fetchFile(ctx, showID, name)
 	if err != nil {
 		return nil, fmt.Errorf("read the archive's list of shows: %w", err)
 	} else if content == nil {
@@ -29,7 +33,7 @@ func (c *channel) fetchArchivedList(ctx context.Context) (*catalog.Catalog, erro
 	return decodeCatalog(content)
 }
 
-// recoverAfterRestore gives a new or restored catalog what only the archive has: the complete shows, and the ends of the others.
+// recoverAfterRestore gives a new or restored catalog what only the archive has: the complete shows, and all that it has of the others.
 func (c *channel) recoverAfterRestore(ctx context.Context) error {
 	s, record := c.service, c.getRecord()
 	clusterID := s.env.Directory.Members().ClusterID
@@ -45,12 +49,20 @@ func (c *channel) recoverAfterRestore(ctx context.Context) error {
 	if err := c.confirmLogEnd(ctx); err != nil {
 		return err
 	}
+	unfinished, err := c.fetchUnfinishedShows(ctx, list)
+	if err != nil {
+		return err
+	}
 	var openShowIDs []string
 	c.update(func() {
+		list.Shows = append(list.Shows, unfinished...)
 		c.addListedShows(record, list)
 		for _, show := range c.catalog.Shows {
-			if show.Timeline != nil && c.precedesRestore(show) {
+			if show.Timeline != nil && (c.precedesRestore(show) || slices.Contains(unfinished, show)) {
 				openShowIDs = append(openShowIDs, show.ID)
+			}
+			if show != c.catalog.GetLatest() {
+				show.MarkEnded()
 			}
 		}
 	})

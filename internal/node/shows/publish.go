@@ -110,7 +110,8 @@ func (c *channel) fetchPublication(ctx context.Context, showID string) (_ *store
 
 func (c *channel) publishShow(ctx context.Context, showID string) (err error) {
 	stored := c.uploader.published
-	if stored == nil || stored.showID != showID {
+	isFirst := stored == nil || stored.showID != showID
+	if isFirst {
 		if stored, err = c.fetchPublication(ctx, showID); err != nil {
 			return err
 		}
@@ -131,6 +132,11 @@ func (c *channel) publishShow(ctx context.Context, showID string) (err error) {
 			return c.splitShow(showID, due.unlistedNumber)
 		}
 		due.files = slices.DeleteFunc(due.files, func(file archiveFile) bool { return file.name != replay.TimelineName })
+	}
+	if isFirst && !due.isComplete {
+		if err := c.putStartedShow(ctx, showID); err != nil {
+			return err
+		}
 	}
 	if err := c.putFiles(ctx, stored.versions, showID, due.files); err != nil {
 		return err

@@ -106,6 +106,7 @@ func (s *Service) serveCalls() {
 	serve(s, methodListCopies, s.handleListCopies)
 	serve(s, methodReadDeleted, s.handleReadDeleted)
 	serve(s, methodHasArchive, s.handleHasArchive)
+	serve(s, methodHasProbe, s.handleHasProbe)
 	serve(s, methodAudience, s.handleAudience)
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)

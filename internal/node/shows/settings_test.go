@@ -11,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/storage/archive"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
 
@@ -30,8 +31,10 @@ func TestArchiveDirectoryThatIsNotMountedTakesNoFile(t *testing.T) {
 		return c.putFile(t.Context(), fileVersions{}, "show", name, []byte("1"))
 	}
 
+	restart("b")
 	first := restart("a")
-	require.NoError(t, putFile(first, "first"))
+	// A link that is still being established fails an attempt.
+	require.Eventually(t, func() bool { return putFile(first, "first") == nil }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, os.Rename(volume, volume+".unmounted"))
 	require.NoError(t, os.Mkdir(volume, 0o755))
 
@@ -48,7 +51,43 @@ func TestArchiveDirectoryThatIsNotMountedTakesNoFile(t *testing.T) {
 	}
 
 	location = "file://" + t.TempDir()
-	require.NoError(t, putFile(restart("c"), "second"), "a changed setting names a new archive")
+	changed := restart("c")
+	require.Eventually(t, func() bool { return putFile(changed, "second") == nil }, time.Minute, 10*time.Millisecond, "a changed setting names a new archive")
+}
+
+func TestArchiveDirectoryThatIsNotMountedAtTheFirstWriteTakesNoFile(t *testing.T) {
+	volume, names := t.TempDir(), []string{"a", "b", "c"}
+	running := servicetest.Start(t, servicetest.Options{
+		Nodes:     []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}, {Name: "b", Role: cluster.RoleRegional, Region: "b"}, {Name: "c", Role: cluster.RoleRegional, Region: "c"}},
+		Configure: func(node *config.Node) { node.Archive = "file:///mnt/archive" },
+	})
+	// Each node's mount point is a directory of its own, until it is a link to the volume.
+	mountPoints, channels := map[string]string{}, map[string]*channel{}
+	for _, name := range names {
+		mountPoints[name] = filepath.Join(t.TempDir(), "archive")
+		store, err := archive.Open("file://" + mountPoints[name])
+		require.NoError(t, err)
+		service, err := newService(newEnvironment(running.Node(name).Environment), dependencies{log: emptyLog{}, archive: store})
+		require.NoError(t, err)
+		channels[name] = service.requireChannel(channelKey{ID: "ch0"})
+	}
+	putFile := func(name string) error {
+		return channels[name].putFile(t.Context(), fileVersions{}, "show", name, []byte("1"))
+	}
+	mountVolume := func(name string) {
+		require.NoError(t, os.RemoveAll(mountPoints[name]))
+		require.NoError(t, os.Symlink(volume, mountPoints[name]))
+	}
+	require.ErrorContains(t, putFile("a"), "mount its volume")
+	mountVolume("b")
+	mountVolume("c")
+	require.Eventually(t, func() bool { return putFile("b") == nil }, time.Minute, 10*time.Millisecond)
+	require.ErrorContains(t, putFile("a"), "mount its volume")
+	entries, err := os.ReadDir(mountPoints["a"])
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	mountVolume("a")
+	require.Eventually(t, func() bool { return putFile("a") == nil }, time.Minute, 10*time.Millisecond)
 }
 
 func TestNodeWithoutTheSettingLearnsOfTheArchiveFromAReplica(t *testing.T) {

@@ -377,6 +377,42 @@ func TestRestoreKeepsWhatTheArchiveHas(t *testing.T) {
 	})
 }
 
+func TestRestoreListsTheRunningShowThatItsBackupLacks(t *testing.T) {
+	runSeeds(t, func(s *simulation, lost *simulatedCluster) {
+		lost.startNodes()
+		if s.random.IntN(2) == 0 {
+			s.runShow(lost, 10*time.Second)
+			s.runFor(20 * time.Second)
+		}
+		backup := &simulatedBackup{record: lost.getRecord()}
+		if s.random.IntN(2) == 0 {
+			backup = lost.backUpParts()
+			lost.backUpCatalogs(backup)
+		}
+		lost.startHost()
+		s.runFor(15 * time.Second)
+		s.runForUpTo(90 * time.Second)
+		lost.host = nil
+		lost.stopNodes()
+		expected := slices.Concat(backup.entries, s.listArchivedEntries(lost.entries[len(backup.entries):]))
+		restored := lost.restoreBackup(backup)
+		s.clusters[0] = restored
+		if s.runForUpTo(5 * time.Second); s.random.IntN(2) == 0 {
+			s.runShow(restored, 10*time.Second)
+		}
+		// A channel without a show reads the archive at the first request.
+		_, err := restored.listShows(2)
+		require.NoError(s, err)
+		s.runFor(settleDuration)
+		expected = append(expected, restored.entries[len(backup.entries):]...)
+		s.requireReplays(listItems(expected))
+		s.requireRecording(restored, expected)
+		s.runFor(closeDuration)
+		s.requireRecording(restored, expected)
+		s.requireNoHold(restored)
+	})
+}
+
 // The restored cluster is a test of a backup, or the first one is lost hosts that have returned.
 func TestTwoClustersShareAnArchive(t *testing.T) {
 	runSeeds(t, func(s *simulation, first *simulatedCluster) {

@@ -116,6 +116,9 @@ var errStore = errors.New("access the archive")
 func (c *channel) putFile(ctx context.Context, versions fileVersions, showID, name string, content []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	if err := c.service.checkSharedDirectory(ctx); err != nil {
+		return errors.Join(errStore, err)
+	}
 	name = formatArchiveName(c.key.ID, showID, name)
 	version, err := c.service.archive.Put(ctx, name, replay.GetContentType(name), content, versions[name])
 	if err != nil {

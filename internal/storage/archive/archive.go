@@ -29,6 +29,14 @@ type Store interface {
 	RequireExisting()
 }
 
+// SharedDirectory is a Store that each node reaches through its own file system, where its volume may not be mounted.
+type SharedDirectory interface {
+	// CreateProbe creates an empty file with a new name, and leaves no sign of use. The caller must call remove.
+	CreateProbe() (name string, remove func(), err error)
+	// HasProbe reports whether the file that a node has created is in this node's directory.
+	HasProbe(name string) bool
+}
+
 // Open returns the store at location, a URL that ValidateURL accepts. It does no I/O.
 func Open(location string) (Store, error) {
 	parsed, err := parseURL(location)

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ const (
 	// markerName is a file in the staging directory. With markerContent, it survives a cleanup of empty files and directories.
 	markerName    = "keep"
 	markerContent = "livedge takes this directory as a sign that the archive's volume is mounted.\n"
+	probePrefix   = ".probe-"
 	// showPattern matches a directory of each show of a channel.
 	showPattern = "*/source"
 )
@@ -35,6 +37,20 @@ type directory struct {
 }
 
 func (d *directory) RequireExisting() { d.mustExist.Store(true) }
+
+func (d *directory) CreateProbe() (name string, remove func(), _ error) {
+	name = probePrefix + rand.Text()
+	path := filepath.Join(d.path, name)
+	if err := os.MkdirAll(d.path, 0o755); err != nil {
+		return "", nil, err
+	}
+	return name, func() { _ = os.Remove(path) }, os.WriteFile(path, nil, 0o644) // No reader opens a file that stays.
+}
+
+func (d *directory) HasProbe(name string) bool {
+	_, err := os.Stat(filepath.Join(d.path, filepath.Base(name)))
+	return err == nil && strings.HasPrefix(name, probePrefix)
+}
 
 // checkMounted returns an error, which is not fs.ErrNotExist, if the archive must exist and has none of
 // the staging directory, which every writer leaves, the top directory of name and a show of another channel.
