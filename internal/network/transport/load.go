@@ -2,10 +2,10 @@ package transport
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
@@ -48,18 +48,9 @@ func (t *Transport) SetQueueDelaySource(measureQueueDelay func() time.Duration) 
 func (t *Transport) monitorLoad(ctx context.Context) {
 	var averageLag, previousLag time.Duration
 	var averageWriteRate float64
-	for timer := time.NewTimer(0); ; {
-		dueAt := t.clock.Monotonic().Truncate(tickInterval) + tickInterval
-		timer.Reset(dueAt - t.clock.Monotonic())
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
-		// A goroutine that a timer wakes runs before those that already wait.
-		runtime.Gosched()
-		now := t.clock.Monotonic()
-		delay := now - dueAt
+	// A goroutine that the poller wakes runs after those that already wait.
+	periodic.RunWithLateness(ctx, tickInterval, func(delay time.Duration) {
+		now, elapsed := t.clock.Monotonic(), tickInterval+delay
 		t.updateStarvation(now, delay)
 		if measureQueueDelay := t.load.measureQueueDelay.Load(); measureQueueDelay != nil {
 			delay = max(delay, (*measureQueueDelay)())
@@ -75,7 +66,7 @@ func (t *Transport) monitorLoad(ctx context.Context) {
 			}
 		}
 		t.load.lag.Store(int64(lag))
-		averageWriteRate += (float64(t.load.writeCount.Swap(0))/(now-dueAt+tickInterval).Seconds() - averageWriteRate) / lagSamples
+		averageWriteRate += (float64(t.load.writeCount.Swap(0))/elapsed.Seconds() - averageWriteRate) / lagSamples
 		if interval := t.load.getBatchInterval(); averageWriteRate > maxWriteRate && interval < maxBatchInterval {
 			t.load.batchShift.Add(1)
 			averageWriteRate /= 2
@@ -83,5 +74,5 @@ func (t *Transport) monitorLoad(ctx context.Context) {
 			t.load.batchShift.Add(-1)
 			averageWriteRate *= 2
 		}
-	}
+	})
 }

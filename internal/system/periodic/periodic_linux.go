@@ -2,7 +2,6 @@ package periodic
 
 import (
 	"context"
-	"math/rand/v2"
 	"os"
 	"time"
 
@@ -10,11 +9,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/system/nonblocking"
 )
-
-// phase is added to the monotonic clock before it is divided into intervals.
-// Tasks whose interval divides 50 ms run at multiples of it on the wall clock as
-// it was at the start, in all of a machine's processes. Slower ones are spread over a second.
-var phase = time.Duration(time.Now().UnixNano()) - readMonotonicClock() + rand.N[time.Duration](20)*50*time.Millisecond
 
 func readMonotonicClock() time.Duration {
 	var clock unix.Timespec
@@ -30,7 +24,7 @@ func readMonotonicClock() time.Duration {
 func Run(ctx context.Context, interval time.Duration, task func()) {
 	timer, err := startTimer(interval)
 	if err != nil {
-		runWithTicker(ctx, interval, task)
+		runWithTimer(ctx, interval, task)
 		return
 	}
 	defer timer.Close()
@@ -52,8 +46,7 @@ func startTimer(interval time.Duration) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := readMonotonicClock()
-	first := now - (now+phase)%interval + interval
+	first := findNextCall(readMonotonicClock(), interval)
 	schedule := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(interval))}
 	if err := unix.TimerfdSettime(descriptor, unix.TFD_TIMER_ABSTIME, &schedule, nil); err != nil {
 		unix.Close(descriptor)

@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
+var processStart = time.Now()
+
+func readMonotonicClock() time.Duration { return time.Since(processStart) }
+
 // Run calls task at every interval until ctx ends.
 func Run(ctx context.Context, interval time.Duration, task func()) {
-	runWithTicker(ctx, interval, task)
+	runWithTimer(ctx, interval, task)
 }

@@ -31,3 +31,19 @@ func TestRunStopsBetweenCalls(t *testing.T) {
 	defer cancel()
 	Run(ctx, 1000*time.Hour, func() { t.Error("the task ran before its interval") })
 }
+
+func TestLatenessCountsFromTheFirstMissedCall(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var latenesses []time.Duration
+	RunWithLateness(ctx, interval, func(lateness time.Duration) {
+		if latenesses = append(latenesses, lateness); len(latenesses) == 1 {
+			time.Sleep(10 * interval)
+		} else {
+			cancel()
+		}
+	})
+	require.GreaterOrEqual(t, latenesses[0], time.Duration(0))
+	require.GreaterOrEqual(t, latenesses[1], 9*interval)
+}
