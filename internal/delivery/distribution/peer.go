@@ -34,6 +34,8 @@ const (
 	// confirmationTime is how long a condition must last before a probe reacts to
 	// it. A machine or a path that only pauses has caught up by then.
 	confirmationTime = 500 * time.Millisecond
+	// idlePollInterval replaces TickInterval on an edge without streams, which only watches for its own isolation.
+	idlePollInterval = 4 * TickInterval
 	// A peer is late when more than 1 in lateStreamDivisor of the streams that it feeds have been for confirmationTime.
 	lateStreamDivisor = 3
 )
@@ -259,8 +261,9 @@ func (p *peer) poll(now time.Time) bool {
 type peerSet struct {
 	hub    *Hub
 	byName sync.Map // node name to *peer
-	// unloadedAt is when the hub last was not backlogged, and shedAt when a regional node last shed video towards it. Only poll uses them.
+	// unloadedAt is when the hub last was not backlogged, and shedAt when a regional node last shed video towards it. Only poll uses them, and polledAt.
 	unloadedAt, shedAt time.Time
+	polledAt           time.Time
 
 	mutex sync.Mutex // guards list
 	// list is in order of creation. Its elements are never overwritten.
@@ -290,6 +293,10 @@ func (s *peerSet) ensure(name string) *peer {
 
 // poll polls every peer, and evaluates this node by the regional nodes that it watches.
 func (s *peerSet) poll(now time.Time) {
+	if s.hub.Tier == TierEdge && len(s.hub.listStreams()) == 0 && now.Sub(s.polledAt).Abs() < idlePollInterval-TickInterval/2 {
+		return
+	}
+	s.polledAt = now
 	s.mutex.Lock()
 	peers := s.list
 	s.mutex.Unlock()
