@@ -85,12 +85,14 @@ func (n *network) serveAssociation(ctx context.Context, client net.Conn, source 
 
 // findFlow returns nil unless destination is the address of a node.
 func (a *association) findFlow(destination netip.AddrPort) *Flow {
-	if a.flows[destination] == nil {
+	flow := a.flows[destination]
+	if flow == nil {
 		if node, isKnown := a.network.byAddress[destination.String()]; isKnown {
-			a.flows[destination] = newFlow(a.network.newRoute(a.source, node))
+			flow = newFlow(a.network.newRoute(a.source, node))
+			a.flows[destination] = flow
 		}
 	}
-	return a.flows[destination]
+	return flow
 }
 
 func (a *association) forwardDatagrams(received []byte, segmentSize int) {
@@ -102,16 +104,21 @@ func (a *association) forwardDatagrams(received []byte, segmentSize int) {
 			a.queue.push(batch, arrival)
 		}
 	}
+	var current *Flow
+	var currentDestination netip.AddrPort
 	now := readClock()
 	for datagram := range slices.Chunk(received, segmentSize) {
 		if len(datagram) <= datagramHeaderBytes || datagram[2] != 0 || datagram[3] != addressIPv4 {
 			continue
 		}
 		destination := netip.AddrPortFrom(netip.AddrFrom4([4]byte(datagram[4:8])), binary.BigEndian.Uint16(datagram[8:]))
-		current, payload := a.findFlow(destination), datagram[datagramHeaderBytes:]
+		if destination != currentDestination {
+			current, currentDestination = a.findFlow(destination), destination
+		}
 		if current == nil {
 			continue
 		}
+		payload := datagram[datagramHeaderBytes:]
 		arrival, isDelivered := current.Transmit(now, len(payload)+udpOverheadBytes)
 		if !isDelivered {
 			continue
