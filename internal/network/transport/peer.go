@@ -73,6 +73,15 @@ func (p *peer) unlock(now time.Duration) {
 	p.mutex.Unlock()
 }
 
+// unlockLazily is unlock for work that can wait for a wake-up within minBatchInterval.
+func (p *peer) unlockLazily(now time.Duration) {
+	if p.wakeAt > now+minBatchInterval {
+		p.unlock(now)
+	} else {
+		p.mutex.Unlock()
+	}
+}
+
 // findWakeTime requires p.mutex.
 func (p *peer) findWakeTime(now time.Duration) time.Duration {
 	return min(p.link.NextWake(now), p.findDialTime(now), p.findCallExpiry(now), p.usedAt+idleTimeout)

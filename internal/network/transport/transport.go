@@ -27,6 +27,9 @@ import (
 // SafeguardRateControl is the safeguard of this package that config.Testing can disable.
 const SafeguardRateControl = "link_rate_control"
 
+// A message with more than maxLazyPayloadBytes may fill a batch, which is then sent at once.
+const maxLazyPayloadBytes = 16 << 10
+
 // The kinds of this package's own messages.
 const (
 	kindRequest Kind = iota + 1
@@ -186,7 +189,11 @@ func (t *Transport) Offer(peer string, message Message) bool {
 		return true
 	}
 	p, now := t.lockPeer(peer)
-	defer p.unlock(now)
+	if len(message.Payload) <= maxLazyPayloadBytes {
+		defer p.unlockLazily(now)
+	} else {
+		defer p.unlock(now)
+	}
 	if p.isClosed {
 		t.handleDrop(&message, link.DropConnection)
 		return true
@@ -208,7 +215,7 @@ func (t *Transport) ReportDemand(peer string, priority Priority, byteCount int) 
 		return true
 	}
 	p, now := t.lockPeer(peer)
-	defer p.unlock(now)
+	defer p.unlockLazily(now)
 	return p.link.ReportDemand(now, priority, byteCount)
 }
 

@@ -6,7 +6,12 @@ import (
 )
 
 // BenchmarkPart reports the time of both ends for a 62,500-byte part in 1,500-byte packets, without sockets and encryption.
-func BenchmarkPart(b *testing.B) {
+func BenchmarkPart(b *testing.B) { measureTransfer(b, 1, 62_500) }
+
+// BenchmarkSmallMessages does the same for 32 messages of 300 bytes.
+func BenchmarkSmallMessages(b *testing.B) { measureTransfer(b, 32, 300) }
+
+func measureTransfer(b *testing.B, messageCount, payloadBytes int) {
 	sender, receiver := newNetwork(b, 0).connect(ms)
 	now := max(sender.getTime(), receiver.getTime())
 	var buffer []byte
@@ -19,7 +24,10 @@ func BenchmarkPart(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		now += 4 * time.Millisecond
-		sender.Offer(now, Message{Class: Video, Payload: zeros[:62_500]})
+		for range messageCount {
+			sender.Offer(now, Message{Class: Video, Payload: zeros[:payloadBytes]})
+			sender.NextWake(now)
+		}
 		transfer(sender, receiver)
 		transfer(receiver, sender)
 	}

@@ -46,8 +46,14 @@ func (a *assembly) add(offset int, data []byte) {
 }
 
 func (a *assembly) deliver(deliveries []Delivery) []Delivery {
-	content := wire.NewReader(a.content)
+	deliveries = appendDelivery(deliveries, a.content)
 	*a = assembly{isDelivered: true}
+	return deliveries
+}
+
+// appendDelivery leaves out a message whose header is truncated.
+func appendDelivery(deliveries []Delivery, message []byte) []Delivery {
+	content := wire.NewReader(message)
 	delivery := Delivery{Kind(content.ReadUint8()), content.ReadBytes(), content.ReadRemaining()}
 	if content.Err() != nil {
 		return deliveries
@@ -76,6 +82,11 @@ func (i *inbox) readFragment(frames *wire.Reader, frameType byte, deliveries []D
 	}
 	if frames.Err() != nil || id < i.open.head {
 		return deliveries
+	}
+	// A whole message in order needs no assembly, and its copy is not cleared first.
+	if frameType < frameFragment && id == i.open.head && i.open.isEmpty() {
+		i.open.head, i.open.tail = id+1, id+1
+		return appendDelivery(deliveries, slices.Clip(slices.Clone(data)))
 	}
 	for i.open.tail <= id {
 		i.open.push(assembly{})

@@ -46,6 +46,7 @@ type Config struct {
 type Link struct {
 	config   Config
 	outboxes [laneCount]outbox
+	arena    outgoingArena
 	flows    map[string]*flow
 	demand   allocator
 	detector detector
@@ -180,7 +181,7 @@ func (l *Link) Offer(now time.Duration, message Message) bool {
 			lifetime, hasOwnDeadline = remaining, true
 		}
 	}
-	if queued := newOutgoing(message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
+	if queued := l.arena.newOutgoing(&message, now+lifetime, hasOwnDeadline); size > MaxMessageBytes {
 		l.outboxes[queued.lane].drop(queued, DropOverflow)
 	} else if l.outboxes[queued.lane].push(queued); messageFlow != nil {
 		messageFlow.addMessage(queued)

@@ -39,8 +39,23 @@ type outgoing struct {
 	hasOwnDeadline, isStarted, isEnded bool
 }
 
-func newOutgoing(message Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
-	o := &outgoing{Message: message, lane: message.findLane(), deadline: deadline, hasOwnDeadline: hasOwnDeadline}
+// outgoingArena allocates several outgoing at once, and never reuses one. The zero value is ready to use.
+type outgoingArena struct {
+	unused []outgoing
+	// blockLength grows to maxBlockLength, so that an idle link holds little.
+	blockLength int
+}
+
+const maxBlockLength = 32
+
+func (a *outgoingArena) newOutgoing(message *Message, deadline time.Duration, hasOwnDeadline bool) *outgoing {
+	if len(a.unused) == 0 {
+		a.blockLength = min(a.blockLength+1, maxBlockLength)
+		a.unused = make([]outgoing, a.blockLength)
+	}
+	o := &a.unused[0]
+	a.unused = a.unused[1:]
+	o.Message, o.lane, o.deadline, o.hasOwnDeadline = *message, message.findLane(), deadline, hasOwnDeadline
 	o.prefixLength = uint8(len(binary.AppendUvarint(append(o.prefix[:0], byte(message.Kind)), uint64(len(message.Header)))))
 	o.size = int(o.prefixLength) + len(message.Header) + len(message.Payload)
 	o.unacknowledged = o.size
@@ -52,7 +67,10 @@ func (o *outgoing) isExpired(now, extendedUntil time.Duration) bool {
 	return now > o.deadline && (!o.isStarted || now > extendedUntil) || o.IsCanceled != nil && o.IsCanceled()
 }
 
-func (o *outgoing) end() { o.isEnded, o.Header, o.Payload = true, nil, nil }
+// end releases what the message refers to, since its block of the arena may live on.
+func (o *outgoing) end() {
+	o.isEnded, o.Header, o.Payload, o.IsCanceled, o.OnDrop = true, nil, nil, nil, nil
+}
 
 // fragment is a range of a message's content. Each unacknowledged byte is in one fragment, queued or in flight, apart from copies.
 type fragment struct {
@@ -63,6 +81,9 @@ type fragment struct {
 }
 
 func (f fragment) appendContent(buffer []byte) []byte {
+	if start := f.offset - (f.message.size - len(f.message.Payload)); start >= 0 {
+		return append(buffer, f.message.Payload[start:start+f.length]...)
+	}
 	offset, length := f.offset, f.length
 	for _, piece := range [...][]byte{f.message.prefix[:f.message.prefixLength], f.message.Header, f.message.Payload} {
 		start := min(offset, len(piece))
