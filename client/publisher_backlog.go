@@ -10,6 +10,9 @@ import (
 // maxBacklogAge is how long a frame waits for its acknowledgement. An origin accepts late frames for as long.
 const maxBacklogAge = 5 * time.Minute
 
+// maxReusedFrames is the largest capacity of a track's queue that is reused for later frames.
+const maxReusedFrames = 256
+
 // queuedFrame is a frame in the backlog. Times are relative to the Publisher's start.
 type queuedFrame struct {
 	// HostFrame.Data is nil once the frame is acknowledged.
@@ -119,7 +122,12 @@ func (b *backlog) acknowledge(reports []Acknowledgement, acknowledgement Acknowl
 	if first > queue.first {
 		queue.followsDiscard = queue.frames[first-queue.first-1].isDiscarded
 	}
-	queue.frames, queue.first = queue.frames[first-queue.first:], first
+	if count := int(first - queue.first); count*4 >= len(queue.frames) && cap(queue.frames) <= maxReusedFrames {
+		queue.frames = slices.Delete(queue.frames, 0, count)
+	} else {
+		queue.frames = queue.frames[count:]
+	}
+	queue.first = first
 	return reports
 }
 

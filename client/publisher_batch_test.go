@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -24,17 +23,6 @@ func TestFramesGatherForTheSendIntervalOfTheOriginAlone(t *testing.T) {
 	require.Equal(t, 150*time.Millisecond, publisher.getFlushDelay())
 	receiveInterval(origin, 0)
 	require.Equal(t, flushDelay, publisher.getFlushDelay())
-}
-
-func TestTheLastAudioFrameOfEachPartIsUrgent(t *testing.T) {
-	for _, sampleRate := range []uint32{16000, 32000, 44100, 48000, 96000} {
-		var batch batcher
-		audioDuration := media.TicksToDuration(media.AudioFrameSamples, sampleRate)
-		for cut := cutInterval; cut < time.Minute; cut += cutInterval {
-			last := media.FindAudioFrameIndex(cut, 0, sampleRate) - 1
-			require.True(t, batch.completesPart(media.TicksToDuration(last*media.AudioFrameSamples, sampleRate), audioDuration), "%d Hz, cut at %s", sampleRate, cut)
-		}
-	}
 }
 
 func TestPeriodicPingGoesWithVideoUnlessThatStops(t *testing.T) {

@@ -152,7 +152,6 @@ func TestOnlyTheAudioBeforeACutIsSentWithoutVideo(t *testing.T) {
 	var batch batcher
 	isFlushed := func(track Track, milliseconds time.Duration) bool {
 		at := milliseconds * time.Millisecond
-		batch.isScheduled = false
 		return batch.addFrame(&queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: at, Keyframe: milliseconds == 1000}, writtenAt: at}, 21333*time.Microsecond)
 	}
 	assert.True(t, isFlushed(TrackAudio, 990), "there is no video yet")

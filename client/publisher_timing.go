@@ -44,13 +44,16 @@ func (p *Publisher) releaseFrames(dueTime time.Duration) {
 		}
 	}
 	if needsFlush {
-		p.flushTimer.Reset(p.getFlushDelay())
+		p.requestFlush()
 	}
 	if !p.isAdvanceScheduled && intake.estimator.IsWaiting() {
 		p.isAdvanceScheduled = true
 		p.advanceTimer.Reset(timing.AdvanceInterval)
 	}
-	p.queueDiscards(append(p.backlog.discardUndecodable(nil), p.backlog.enforceLimits(time.Since(p.startTime))...))
+	// maintainLinks discards by age.
+	if p.queueDiscards(p.backlog.discardUndecodable(nil)); p.backlog.bytes > p.backlog.maxBytes {
+		p.queueDiscards(p.backlog.enforceLimits(time.Since(p.startTime)))
+	}
 }
 
 // releaseAllFrames ends every wait, also that of paced frames.

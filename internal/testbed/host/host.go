@@ -15,7 +15,9 @@ import (
 
 const (
 	// EncoderDelay is how long after its capture each frame is sent.
-	EncoderDelay        = 100 * time.Millisecond
+	EncoderDelay = 100 * time.Millisecond
+	// maxFrameLag is how long after its time a frame still counts as offered.
+	maxFrameLag         = 100 * time.Millisecond
 	defaultDrainTimeout = 10 * time.Second
 )
 
@@ -35,11 +37,15 @@ type Options struct {
 	// OnFrame is called as each frame is sent, with the number that
 	// acknowledgements use. That is frame.Index unless frames were suspended.
 	OnFrame func(frame synthetic.Frame, frameNumber uint64)
+	// OnLateFrame is called for each frame that the host has lacked the CPU time to send in time.
+	OnLateFrame func()
 	// IsSuspended, if set, withholds a track's frames while it returns true. Video resumes at a keyframe.
 	IsSuspended func(media.Track) bool
 	// SendInterval, if set, delays frames to the next multiple of it, which
 	// saves CPU when one process runs thousands of hosts.
 	SendInterval time.Duration
+	// DefersAudio writes each audio frame only when the native publisher would send it. That saves two wake-ups of three, and changes no traffic.
+	DefersAudio bool
 	// EndShow ends the show when ctx ends. It applies to the native protocol.
 	EndShow bool
 	// DrainTimeout limits the wait for the last acknowledgements. It defaults to 10 s.
@@ -98,29 +104,24 @@ func startPublisher(options Options, configs []media.TrackConfig) (*client.Publi
 func sendFrames(ctx context.Context, options Options, source *synthetic.Source, target sender) error {
 	var frameCounts [media.TrackCount]uint64
 	var needsKeyframe media.TrackSet
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	schedule := newSchedule(ctx, options, source)
+	defer schedule.stop()
 	for {
-		sendTime := source.NextTime()
-		if options.SendInterval > 0 {
-			sendTime = (sendTime + options.SendInterval - time.Millisecond).Truncate(options.SendInterval)
-		}
-		if delay := time.Until(options.Source.StartTime.Add(sendTime + EncoderDelay)); delay > 0 || ctx.Err() != nil {
-			timer.Reset(max(delay, time.Microsecond))
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return nil
-			}
+		if !schedule.waitForFrame(needsKeyframe.Without(media.TrackAudio) == 0) {
+			return nil
 		}
 		frame := source.Next()
+		deferral := schedule.addFrame(frame)
 		if options.IsSuspended != nil && options.IsSuspended(frame.Track) || needsKeyframe.Contains(frame.Track) && !frame.Keyframe {
 			needsKeyframe = needsKeyframe.With(frame.Track)
 			continue
 		}
-		captureTime := frame.CaptureTime
+		captureTime, age := frame.CaptureTime, time.Since(frame.CaptureTime)
 		if options.Publisher.Now != nil {
-			captureTime = options.Publisher.Now().Add(-time.Since(captureTime))
+			captureTime = options.Publisher.Now().Add(-age)
+		}
+		if options.OnLateFrame != nil && age > EncoderDelay+options.SendInterval+deferral+maxFrameLag {
+			options.OnLateFrame()
 		}
 		if options.OnFrame != nil {
 			options.OnFrame(frame, frameCounts[frame.Track])

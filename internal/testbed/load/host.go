@@ -21,9 +21,6 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
-// maxFrameLag is how long after its time a frame still counts as offered.
-const maxFrameLag = 100 * time.Millisecond
-
 // show is the host of one channel.
 type show struct {
 	*Generator
@@ -123,6 +120,7 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 	group, ledger := s.channel.Group, newFrameLedger(s.channel.Number, s.keepForReadBack)
 	err := host.Run(ctx, host.Options{
 		Source: describeSource(s.Scenario, group, s.channel.ID), EndShow: true, IsSuspended: s.isSuspended, SendInterval: group.SendInterval, DrainTimeout: group.DrainTimeout,
+		DefersAudio: true,
 		Publisher: client.PublisherOptions{
 			URLs: s.listPublishURLs(), Channel: s.channel.ID, StreamKey: deriveStreamKey(s.Cluster, s.channel.ID), TLSConfig: s.tlsConfig, Dial: dial,
 			Now:               func() time.Time { return time.Now().Add(group.ClockError) },
@@ -134,9 +132,11 @@ func (s *show) publish(ctx context.Context, dial emulator.DialFunc) {
 			defer s.mutex.Unlock()
 			ledger.addFrame(frame.Track, frame.Index, hash)
 			s.counts.Sent++
-			if time.Since(frame.CaptureTime) > host.EncoderDelay+group.SendInterval+maxFrameLag {
-				s.counts.Late++
-			}
+		},
+		OnLateFrame: func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.counts.Late++
 		},
 	})
 	s.mutex.Lock()

@@ -70,7 +70,7 @@ type Source struct {
 	channel       []byte
 	random        *rand.Rand
 	configs       []media.TrackConfig
-	tracks        []*trackState
+	tracks        []trackState
 	keyframeEvery uint64
 }
 
@@ -79,6 +79,8 @@ type trackState struct {
 	framesPerSecond float64
 	bitrate         int
 	nextIndex       uint64
+	// nextTime is the Time of the frame at nextIndex.
+	nextTime time.Duration
 	// credit is the bytes that the track is below its bitrate.
 	credit float64
 	scale  float64
@@ -169,7 +171,7 @@ func (o Options) validate() error {
 }
 
 func (s *Source) addTrack(state *trackState, config []byte) {
-	s.tracks = append(s.tracks, state)
+	s.tracks = append(s.tracks, *state)
 	s.configs = append(s.configs, media.TrackConfig{Track: state.track, Data: config, Bitrate: state.bitrate})
 }
 
@@ -177,14 +179,18 @@ func (s *Source) addTrack(state *trackState, config []byte) {
 func (s *Source) Configs() []media.TrackConfig { return s.configs }
 
 // NextTime returns the Time of the frame that Next returns.
-func (s *Source) NextTime() time.Duration { return s.findNextTrack().getNextTime() }
+func (s *Source) NextTime() time.Duration { return s.findNextTrack().nextTime }
+
+// NextVideoTime returns the Time of the next video frame. The source must have video.
+func (s *Source) NextVideoTime() time.Duration { return s.tracks[len(s.tracks)-1].nextTime }
 
 // Next returns the next frame. The caller owns its Data.
 func (s *Source) Next() Frame {
 	state := s.findNextTrack()
-	frame := Frame{Track: state.track, Index: state.nextIndex, Time: state.getNextTime()}
+	frame := Frame{Track: state.track, Index: state.nextIndex, Time: state.nextTime}
 	frame.CaptureTime = s.options.StartTime.Add(frame.Time)
 	state.nextIndex++
+	state.nextTime = time.Duration(math.Round(float64(state.nextIndex) / state.framesPerSecond * float64(time.Second)))
 	stamp := Stamp{Channel: s.channel, Track: frame.Track, Index: frame.Index, CaptureTime: frame.CaptureTime}
 	meanSize := float64(state.bitrate) / 8 / state.framesPerSecond
 	if state.clip != nil {
@@ -226,9 +232,11 @@ func (s *Source) encodeVideoFrame(state *trackState, stamp Stamp, meanSize float
 }
 
 func (s *Source) findNextTrack() *trackState {
-	return slices.MinFunc(s.tracks, func(a, b *trackState) int { return cmp.Compare(a.getNextTime(), b.getNextTime()) })
-}
-
-func (t *trackState) getNextTime() time.Duration {
-	return time.Duration(math.Round(float64(t.nextIndex) / t.framesPerSecond * float64(time.Second)))
+	next := &s.tracks[0]
+	for index := range s.tracks {
+		if s.tracks[index].nextTime < next.nextTime {
+			next = &s.tracks[index]
+		}
+	}
+	return next
 }
