@@ -30,7 +30,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
-	"github.com/sobel-market/livedge/internal/system/batchpoll"
 	"github.com/sobel-market/livedge/internal/system/nonblocking"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 )
@@ -118,9 +117,6 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 			continue
 		}
 		listener, err := env.Listen(endpoint.url)
-		if err == nil && endpoint.url == env.Self.PublishURL {
-			listener, err = batchpoll.NewListener(listener)
-		}
 		if err != nil {
 			for _, bound := range s.listeners {
 				bound.Close()

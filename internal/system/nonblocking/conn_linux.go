@@ -51,11 +51,6 @@ func Read(descriptor uintptr, buffer []byte) (int, error) {
 }
 
 // transfer makes a system call whose further arguments, if any, are 0.
-// Write writes to a non-blocking descriptor.
-func Write(descriptor uintptr, buffer []byte) (int, error) {
-	return transfer(syscall.SYS_WRITE, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
-}
-
 func transfer(call, descriptor uintptr, data unsafe.Pointer, count int) (int, error) {
 	for {
 		switch size, _, errno := syscall.RawSyscall6(call, descriptor, uintptr(data), uintptr(count), 0, 0, 0); errno {

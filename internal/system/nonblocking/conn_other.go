@@ -20,12 +20,6 @@ func Read(descriptor uintptr, buffer []byte) (int, error) {
 	return max(size, 0), err
 }
 
-// Write writes to a non-blocking descriptor.
-func Write(descriptor uintptr, buffer []byte) (int, error) {
-	size, err := syscall.Write(int(descriptor), buffer)
-	return max(size, 0), err
-}
-
 // WriteBuffers writes all of buffers, which it may modify.
 func (c *Conn) WriteBuffers(buffers net.Buffers) error {
 	_, err := buffers.WriteTo(c.TCPConn)
