@@ -118,3 +118,22 @@ Four testers, models, read the changes to existing tests. They wrote none of the
 | The restore of the shows' simulation | It writes `lineage` | No assertion changed. No second reader |
 
 The original tests of LOSS-9, SEC-2, WRONG-7, WRONG-24 and LIVE-8 are back as expected failures.
+
+## A second reading of the three loosened tests
+
+A model that wrote none of the changes read and ran them.
+
+| Test | Finding | Now |
+|---|---|---|
+| Two vectors of `ladder.json` | The originals were wrong: they required one response for audio and video on a path that is not known to be direct, which was LIVE-17. Their replacements run on a direct path, where 5237dcef also allowed 1,100 ms | Two more vectors have the originals' inputs on an unknown path. The ladder must step down 20 ms and 200 ms sooner than it had to, and never delegate |
+| The hidden proxy's 2 s | The original's input, an edge that reports no round trip, still has 1.5 s. The hidden proxy is a new input. At 1.5 s it fails with the same silence of 1.685 s at 5237dcef and now, in 10 runs each | Unchanged. No limit was loosened |
+| The restore tests' versions | The original formula was wrong, since a second restore could lower a version | The expected versions are computed in the test, without `raiseVersion`, and the lower bound is an equality again |
+
+That model changed these, which have no second reader:
+
+| Test | Change |
+|---|---|
+| `TestViewerDeliversLiveEventsWhileMissedOnesAreUnavailable`, and the vector of the same rule | They required WRONG-36, and now require the order. One more vector answers its holes before it expects events |
+| `TestDownloadOfAnUnknownVersionResumesOnlyIfTheRecordingIsFinal` | Its first assertion required WRONG-37, and is gone. The second also covers a part that is found absent later |
+| `TestRestoreKeepsADeletionThatARegionalDirectoryHas`, an expected failure | Replaced: the channel must return [ended and private](bugs/sec-16-restore-reopens-channels.md), not stay deleted. **Weaker** than what it asked |
+| `TestReplicaDeliversWhatTheOriginCannot` | Its old notification follows the longer retry age |

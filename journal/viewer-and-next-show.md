@@ -1,12 +1,19 @@
-# A Go viewer that misses the end of its show (WRONG-31, open)
+# A Go viewer that misses the end of its show (WRONG-31)
 
-A viewer without a network for 8 s, in which its show ends and the next begins, plays the next show and delivers its bids. `TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne` shows it over push and LL-HLS. The options below come from reading the code, and none was built.
+A viewer without a network for 8 s, in which its show ended and the next began, played the next show and delivered its bids. Only the last option was built.
 
 | Option | Obstacle |
 |---|---|
 | The viewer compares `Session` | A takeover changes it within a show, and playlists lack it |
 | The edge remembers the last entry that ended a show | A cold or another edge has not seen it |
 | The edge asks the catalog before it resumes a stream | Every reconnect after a gap would wait for the replicas, when they are most likely to be unreachable |
-| Each entry names the first index of its show | Preferred. The edge ends a request whose `from` is lower. It changes the entry's format, and a new generation must know at its first entry whether it continues a show |
+| The edge ends a request whose `from` precedes the show | Stock players and the browser player continue into the next show by design |
+| **Each entry, playlist and past event names the first index of its show** | The viewer compares that with the index at which it joined. It also bounds the request for missed events, even across a whole missed show |
 
-Each also needs the last event sequence of the ended show: after an end, the viewer asks for missed events without an upper limit, and gets the next show's.
+A new generation must know at its first entry whether it continues a show. It names that entry only if it is sure: the session is new, and the channel has no earlier generation or the node has the notification of an end. Otherwise the field is 0 until the next show. A wrong 0 lets a viewer continue, but a wrong index would end a live show for every Go viewer.
+
+**Cost.** An optional field of up to 7 bytes in each entry, and a comment in each playlist.
+
+**Left.** The field is 0 in a show that has had a new generation or an origin of an earlier release. Carrying it in the channel's record, as `PreviousSession` is, would close the first case.
+
+**Tests.** `TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne` on real processes, `TestViewerThatResumesInALaterShowGetsOnlyItsOwn`, and an invariant of every simulation of the cutter.

@@ -19,4 +19,8 @@ The review proposed converting through `Periods`. A period has only its latest c
 ## Open
 
 - **Pictures after a long pause follow a slate**, and cannot be decoded until the next keyframe (`TestPicturesAfterALongPauseFollowNoSlate`). Segments without video were tried in place of the slate: with 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run. Dropping those pictures loses acknowledged frames, and repeating their keyframe's group has them twice. What is left to try is a skipped picture, encoded for the host's own parameter sets.
-- **A link into a replay with open GOPs or intra refresh does not play** in Chromium (`TestReplayWithOpenGOPsPlaysFromALink`, `TestReplayWithIntraRefreshPlaysFromALink`). Such a stream can have no IDR picture after its first, so no choice of boundaries helps. No fix was tried.
+- **A link into a replay with intra refresh does not play** in Chromium (`TestReplayWithIntraRefreshPlaysFromALink`). A trace of the appends showed that hls.js takes no recovery point for a keyframe, goes back to the first segment and stays there. Turning `forceKeyFrameOnDiscontinuity` off would change every other show's seeks, and was not tried.
+
+## Open GOPs
+
+A link or a seek failed with a decode error at the first picture that names one from before its keyframe, [as live joins once had](wrong-12-open-gop-and-keyframe-zero.md). hls.js does not notice that error. The watch page now reloads at the playhead, and converts that one GOP with the live player's code. Converting the segments themselves would change the pictures of an uninterrupted decoder, so other pages with hls.js still fail. Each seek costs a reload, and closed GOPs nothing. Test: `TestReplayWithOpenGOPsPlaysFromALink`, now with six seeks.

@@ -12,6 +12,6 @@ The `Date` header was rejected for the first: its resolution of a second can inc
 
 **Cost.** If every copy of a bid is lost, its request is repeated, and the player has meanwhile been told that the show is over, it delivers both events.
 
-**Left.** A Go viewer that misses the end of its show plays the next one, because no entry names its show. Missed bids can arrive out of order (WRONG-36).
+**Later fixes.** [A Go viewer that misses the end of its show](../viewer-and-next-show.md), and [missed bids out of order](wrong-36-missed-bids-out-of-order.md).
 
 **Tests.** "a player that waits at an ended channel gets the first events…" in `player/test/player.test.ts`, the vector "a channel that was created again reuses an ID…" for both queues, and `publisher/test/status-poller.test.ts`. All failed first.

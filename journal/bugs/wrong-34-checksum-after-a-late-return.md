@@ -21,3 +21,7 @@
 **Cost.** A field and a parameter. The file without the parameter still changes, so a checksum must be kept with that field. One from an earlier release has none, but the parts can be named by hand from its `parts`. A download that is resumed without `If-Range` across the node's return can still join two versions.
 
 **Tests.** `TestAbsentPartsRepeatAnExportAfterTheyAreSaved` and `TestRecordingLeavesOutItsAbsentParts`.
+
+**Still open.** A second review found no fix, and built none. The file of minute 6 lacks frames that exist only on the lost node. The default file of a later time can have them, lack them for ever, or have been unavailable. The second would keep the checksum, and needs a decision at minute 6 that all replicas share. The returning node cannot take it alone: its part may also have been saved by a follower that is lost by then.
+
+`absent_parts` also ignored an audio part, which is in its entry's record. It now leaves that out (`TestExcludedAudioPartsAreAGap`).

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func requestFile(t *testing.T, d downloads, content string, isFinal bool, fields ...string) *httptest.ResponseRecorder {
@@ -57,4 +58,13 @@ func TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal(t *testing.T) {
 func TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions(t *testing.T) {
 	requestFile(t, newDownloads(), "first", false)
 	require.Equal(t, http.StatusOK, requestFile(t, newDownloads(), "second", true, "Range", "bytes=2-").Code)
+}
+
+func TestDownloadsOfIndistinguishableClientsDoNotJoinTwoVersions(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-37", func(t *testing.T) {
+		d := newDownloads()
+		requestFile(t, d, "first", false)
+		requestFile(t, d, "second", false)
+		require.Equal(t, http.StatusOK, requestFile(t, d, "second", false, "Range", "bytes=2-").Code, "the client of the first version resumes")
+	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // Each log in testdata was written by the leader of a running cluster of that release. The channel "show" has
@@ -302,4 +303,11 @@ func TestRestoreOpensNoChannelThatARegionalDirectoryHasClosed(t *testing.T) {
 		require.Equal(t, name != "ended", restored.StreamKeySuspended, name)
 		require.False(t, state.GetChannelRecord("keyless").Ended, name)
 	}
+}
+
+func TestRestoreOpensNoChannelOfWhichNothingNewerIsKnown(t *testing.T) {
+	knownbug.ExpectFailure(t, "SEC-16", func(t *testing.T) {
+		_, state := runRestore(t, newOptions(t, latestBackup))
+		require.True(t, state.GetChannelRecord("show").Private, "the channel may have been deleted or made private since the backup")
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -195,4 +196,20 @@ func TestRangesListTheLongLossesAndPausesOfOneTrack(t *testing.T) {
 			requireSameGaps(t, whole, manifest, from, to, description)
 		}
 	}
+}
+
+func TestIdleTimeAfterARestartIsNoLoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-39", func(t *testing.T) {
+		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+		for generation, start := range []time.Time{showStart, showStart.Add(time.Hour)} {
+			cutter, err := timeline.NewCutter(timeline.Options{
+				Channel: "ch0", Log: store, NextIndex: media.FirstIndex(uint32(generation)), ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {},
+			}, start)
+			require.NoError(t, err)
+			publishSession(t, cutter, start, 3*time.Second)
+		}
+		whole, err := store.exportManifest(time.Time{}, time.Time{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"audio off_air", "v0 off_air"}, listGapTracks(whole, showStart.Add(30*time.Minute)))
+	})
 }
