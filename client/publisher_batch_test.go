@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -49,4 +50,23 @@ func TestPeriodicPingGoesWithVideoUnlessThatStops(t *testing.T) {
 			require.Equal(t, time.Now(), link.pingedAt)
 		}
 	})
+}
+
+func TestOnlyAPacedWriterIsFlushedWithoutDelay(t *testing.T) {
+	const interval = time.Second / 30
+	renditions := media.TrackSet(0).With(VideoTrack(0)).With(VideoTrack(1))
+	var batch batcher
+	writeInstant := func(decodeTime, writtenAt time.Duration) (isComplete bool) {
+		for track := range renditions.All() {
+			require.False(t, track != VideoTrack(0) && batch.isInstantComplete(renditions), "a rendition is missing")
+			batch.addFrame(&queuedFrame{HostFrame: HostFrame{Track: track, DecodeTime: decodeTime}, writtenAt: writtenAt}, 0)
+		}
+		isComplete, batch.tracks = batch.isInstantComplete(renditions), 0
+		return isComplete
+	}
+	require.False(t, writeInstant(0, time.Second))
+	require.True(t, writeInstant(interval, time.Second+interval))
+	require.False(t, writeInstant(2*interval, time.Second+3*interval), "a burst starts")
+	require.False(t, writeInstant(3*interval, time.Second+3*interval))
+	require.True(t, writeInstant(4*interval, time.Second+4*interval))
 }

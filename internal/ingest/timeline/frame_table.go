@@ -67,7 +67,8 @@ func (t *frameTable) listFrames() iter.Seq[*frame] {
 	}
 }
 
-// framePool has cleared frames. A frame returns to it only once this origin has cut it into a part and encoded that.
+// framePool has cleared frames. A frame returns to it once this origin has cut it into
+// a part and encoded that, or if it had only data and the frame with its header has replaced it.
 var framePool = sync.Pool{New: func() any { return new(frame) }}
 
 func allocateFrame() *frame { return framePool.Get().(*frame) }

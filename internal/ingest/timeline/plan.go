@@ -158,7 +158,12 @@ func (i *input) approachFrameBoundary(head, target, latestEnd time.Duration) tim
 // findForcedCut returns the position of the track's first pending frame that must start
 // a part: a video keyframe, or a frame that cannot be in a part with the one before it.
 func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
-	for index, pending := range input.pending[:min(len(input.pending), maxFramesPerPart)] {
+	scan := &input.forcedCutScan
+	if len(input.pending) > 0 {
+		scan.continueFor(scanKey{next.start, c.session.offset, next.audioStart, next.layout[media.TrackAudio], input.pending[0].Number})
+	}
+	for index := 0; index < min(len(input.pending), maxFramesPerPart); index = max(index+1, scan.count) {
+		pending := input.pending[index]
 		position := pending.findPosition()
 		switch {
 		case index > 0 && pending.skipsFramesAfter(input.pending[index-1]):
@@ -176,8 +181,30 @@ func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
 		case !input.pending[0].Keyframe || position >= next.start+media.MinPartDuration:
 			return position
 		}
+		scan.count = max(scan.count, index+1)
 	}
 	return next.start + media.MaxPartDuration
+}
+
+// forcedCutScan spares findForcedCut the frames that it has passed before. It checks the first one each time, which depends on more than key.
+type forcedCutScan struct {
+	key scanKey
+	// count is the number of pending frames that have forced no cut.
+	count int
+}
+
+// scanKey has all that decides whether a later pending frame of a track forces a cut.
+type scanKey struct {
+	start, offset time.Duration
+	audioStart    int64
+	audioFormat   *format
+	firstNumber   uint64
+}
+
+func (s *forcedCutScan) continueFor(key scanKey) {
+	if s.key != key {
+		*s = forcedCutScan{key: key}
+	}
 }
 
 // mayAppend reports whether the part of input can have its pending frame at index, after those before it.

@@ -108,7 +108,10 @@ func (c *Cutter) registerFrame(input *input, header publish.Frame, format *forma
 	default:
 		session.heldBytes += len(added.Data)
 	}
-	if input.held.put(added); named != nil {
+	if input.held.put(added); known != nil {
+		recycleFrames([]*frame{known})
+	}
+	if named != nil {
 		c.fillPart(named.part, added)
 		return nil, nil
 	}
@@ -129,7 +132,8 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 		if named := input.findRange(number); named != nil && named.part == nil {
 			return nil
 		}
-		held = &frame{Frame: publish.Frame{Number: number}, input: input, arrivedAt: c.tickedAt}
+		held = allocateFrame()
+		held.Number, held.input, held.arrivedAt = number, input, c.tickedAt
 		input.held.put(held)
 	}
 	held.Data = data

@@ -106,7 +106,8 @@ type input struct {
 	// nextData is the number after the newest frame whose data has arrived.
 	nextData uint64
 	// pending is the frames after the end of the timeline.
-	pending []*frame
+	pending       []*frame
+	forcedCutScan forcedCutScan
 	// ranges is the unsaved frames that entries name, in the order of their numbers, and saved the others. All end by namedEnd.
 	ranges   []*frameRange
 	saved    savedRanges

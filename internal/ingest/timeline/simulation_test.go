@@ -328,6 +328,21 @@ func (s *simulation) sendFrame(frame *hostFrame) {
 	if err := s.cutter.AddFrame(header, s.getTime()); err != nil {
 		s.t.Fatal(err)
 	}
+	s.checkForcedCutScan(s.cutter.session.inputs[header.Track])
+}
+
+// checkForcedCutScan compares the incremental scan of input with one of all its pending frames.
+func (s *simulation) checkForcedCutScan(input *input) {
+	if s.cutter.session.state == stateUnmapped || len(input.pending) == 0 {
+		return
+	}
+	next := s.cutter.startCut()
+	actual, scan := s.cutter.findForcedCut(input, &next), input.forcedCutScan
+	input.forcedCutScan = forcedCutScan{}
+	if expected := s.cutter.findForcedCut(input, &next); actual != expected {
+		s.t.Fatalf("the incremental scan of track %s cuts at %s, expected %s", input.track, actual, expected)
+	}
+	input.forcedCutScan = scan
 }
 
 // declareTrack is client.Publisher.Configure.

@@ -1,6 +1,7 @@
 package bitstream
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -89,6 +90,9 @@ func finishNALUnit(w *writer) []byte {
 }
 
 func addEmulationPrevention(payload []byte) []byte {
+	if !bytes.Contains(payload, []byte{0, 0}) {
+		return payload
+	}
 	unit := make([]byte, 0, len(payload)+8)
 	zeroCount := 0
 	for _, value := range payload {

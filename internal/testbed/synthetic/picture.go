@@ -14,6 +14,7 @@ import (
 // bit first; a bright cell is 1.
 const (
 	barcodeCellSize = 4
+	glyphCellSize   = 3
 	clockLayout     = "15:04:05.0"
 
 	lumaDark       = 16
@@ -62,7 +63,7 @@ func (p *picture) draw(captureTime time.Time, keyframe bool) []bitstream.Tile {
 	for index, code := range [2]uint16{uint16(milliseconds >> 16), uint16(milliseconds)} {
 		if keyframe || code != p.drawnCode[index] {
 			p.drawnCode[index] = code
-			p.addTile(index, &p.barcode[index], func(x, y int) byte {
+			p.addTile(index, &p.barcode[index], barcodeCellSize, func(x, y int) byte {
 				if code<<(y/barcodeCellSize*4+x/barcodeCellSize)&0x8000 != 0 {
 					return lumaBright
 				}
@@ -80,8 +81,8 @@ func (p *picture) draw(captureTime time.Time, keyframe bool) []bitstream.Tile {
 		if keyframe || character != p.drawnClock[index] {
 			p.drawnClock[index] = character
 			glyph := glyphs[character]
-			p.addTile(clockAddress+index, &p.clock[index], func(x, y int) byte {
-				if x >= 3 && x < 12 && y < 15 && glyph<<(y/3*3+x/3-1)&0o40000 != 0 {
+			p.addTile(clockAddress+index, &p.clock[index], glyphCellSize, func(x, y int) byte {
+				if x >= 3 && x < 12 && y < 15 && glyph<<(y/glyphCellSize*3+x/glyphCellSize-1)&0o40000 != 0 {
 					return lumaBright
 				}
 				return lumaBackground
@@ -91,11 +92,18 @@ func (p *picture) draw(captureTime time.Time, keyframe bool) []bitstream.Tile {
 	return p.tiles
 }
 
-func (p *picture) addTile(address int, samples *bitstream.Macroblock, getLuma func(x, y int) byte) {
+// addTile draws samples from getLuma, which is constant within each cellSize rows.
+func (p *picture) addTile(address int, samples *bitstream.Macroblock, cellSize int, getLuma func(x, y int) byte) {
+	const size = bitstream.MacroblockSize
 	*samples = p.background
-	for y := range bitstream.MacroblockSize {
-		for x := range bitstream.MacroblockSize {
-			samples[y*bitstream.MacroblockSize+x] = getLuma(x, y)
+	for y := range size {
+		row := samples[y*size:][:size]
+		if y%cellSize > 0 {
+			copy(row, samples[(y-1)*size:])
+			continue
+		}
+		for x := range row {
+			row[x] = getLuma(x, y)
 		}
 	}
 	p.tiles = append(p.tiles, bitstream.Tile{Address: address, Samples: samples})
