@@ -15,7 +15,6 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/control/plan"
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/system/periodic"
@@ -327,10 +326,12 @@ func (h *Hub) handleRequests(from string, header, _ []byte) {
 	err := decodeRequests(header, func(position leasePosition) bool { return p.acceptBatch(position, now) }, func(r *request) {
 		s := h.ensureStream(r.channel, now)
 		defer s.mutex.Unlock()
+		s.endDormancy()
 		s.receiveRequest(p, r)
 	}, func(f *fetch) {
 		if s := h.lockStream([]byte(f.Channel), now); s != nil {
 			defer s.mutex.Unlock()
+			s.endDormancy()
 			s.answerFetch(p, f)
 		}
 	})
@@ -345,63 +346,4 @@ func (h *Hub) reportInvalid(origin string, err error) {
 	h.metrics.invalidLog.Do(func() {
 		h.Logger.Warn("dropped invalid distribution data", "tier", h.Tier, "from", origin, "error", err)
 	})
-}
-
-// OnChunk implements replica.Observer for TierReplica.
-func (h *Hub) OnChunk(chunk *media.Chunk) {
-	s := h.ensureStream(chunk.Channel, h.Network.Now())
-	defer s.mutex.Unlock()
-	s.putChunk(chunk, false)
-	s.publishChunks(chunk.Track)
-}
-
-// OnChunksSaved implements replica.Observer for TierReplica.
-func (h *Hub) OnChunksSaved(notice *media.ChunkNotice) {
-	if s := h.lockStream([]byte(notice.Channel), h.Network.Now()); s != nil {
-		defer s.mutex.Unlock()
-		s.putChunkNotice(notice)
-	}
-}
-
-// GetChunkDemand implements replica.Observer for TierReplica. It returns the tracks that a subscriber
-// takes in chunks, or did within returnDelay, so that a change of route does not interrupt them at the origin.
-func (h *Hub) GetChunkDemand(channel string) (tracks media.TrackSet) {
-	s := h.lockStream([]byte(channel), h.Network.Now())
-	if s == nil {
-		return 0
-	}
-	defer s.mutex.Unlock()
-	for track, streamedAt := range s.need.streamedAt {
-		if s.need.streamed.Contains(media.Track(track)) || s.now.Sub(streamedAt) < returnDelay {
-			tracks = tracks.With(media.Track(track))
-		}
-	}
-	return tracks
-}
-
-// OnPart implements replica.Observer for TierReplica.
-func (h *Hub) OnPart(part media.Part, epoch uint64) {
-	received := item{track: part.Track, hash: media.HashPayload(part.Payload), epoch: epoch, payload: part.Payload}
-	h.updateRow(part.PartKey, func(s *stream, r *row) { s.putPart(r, &received) })
-}
-
-// OnSaved implements replica.Observer for TierReplica.
-func (h *Hub) OnSaved(notice media.SaveNotice) {
-	h.updateRow(notice.PartKey, func(s *stream, r *row) {
-		r.ensureSlot(notice.Track).putNotice(notice.Hash, nil)
-		s.settleSlot(r, notice.Track, false)
-	})
-}
-
-// updateRow calls update unless key is not for live viewers: late audio, or a
-// part that has left the window.
-func (h *Hub) updateRow(key media.PartKey, update func(*stream, *row)) {
-	if key.Track != media.TrackIndex && !key.Track.IsVideo() {
-		return
-	}
-	s := h.ensureStream(key.Channel, h.Network.Now())
-	defer s.mutex.Unlock()
-	if r := s.window.ensureRow(fromMediaIndex(key.Index), s.now); r != nil {
-		update(s, r)
-	}
 }

@@ -25,6 +25,9 @@ type stream struct {
 	// now is the time at which mutex was locked.
 	now       time.Time
 	isRemoved bool
+	// deferredEvents wait while isDormant is set.
+	isDormant      bool
+	deferredEvents []replicaEvent
 
 	window      window
 	subscribers []*subscriber
@@ -50,7 +53,8 @@ type stream struct {
 
 func newStream(hub *Hub, channel string, now time.Time) *stream {
 	s := &stream{hub: hub, channel: channel, name: []byte(channel), now: now}
-	s.window = window{manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}, releasedAt: now}
+	s.window = newWindow(hub, now)
+	s.startDormancyIfUnused()
 	s.need.stream, s.route.stream, s.repair.stream, s.meter.stream = s, s, s, s
 	s.route.minTransit = maxTransit
 	s.placement.start(s)
@@ -67,6 +71,10 @@ func (s *stream) wake() { s.wakeAt.Store(0) }
 
 // maintain runs the stream's timers. A component that needs the next tick too calls wake.
 func (s *stream) maintain() {
+	if s.isDormant {
+		s.maintainDormant()
+		return
+	}
 	wakeAt := s.window.releasedAt.Add(stallTimeout)
 	if s.now.Sub(s.window.releasedAt) > outageThreshold {
 		wakeAt = s.now.Add(stallTimeout)
@@ -108,6 +116,7 @@ func (s *stream) releaseRows() {
 		s.repair.blockedAt = time.Time{}
 		if r.entry.PartInSegment == 0 {
 			s.removeExpiredChunks()
+			s.startDormancyIfUnused()
 		}
 		s.publishPlaylists(r)
 		s.window.compactRecord(r.index-1, s.hub.Tier == TierEdge)

@@ -40,6 +40,15 @@ type window struct {
 	heldBytes int64
 }
 
+func newWindow(hub *Hub, now time.Time) window {
+	return window{manifest: stage.Manifest{MaxContentAge: hub.Config.MaxContentAge}, releasedAt: now}
+}
+
+// getExpiryLimit returns the time before which a row must have been created to be evicted.
+func (w *window) getExpiryLimit(now time.Time) time.Time {
+	return now.Add(-w.manifest.MaxContentAge - retentionMargin)
+}
+
 // ensureRow returns the row at index, or nil if it has left the window.
 func (w *window) ensureRow(index uint64, now time.Time) *row {
 	position, found := w.rows.search(index)
@@ -69,7 +78,7 @@ func (w *window) compactRecord(index uint64, isPackagedOnly bool) {
 
 // evictRows removes the expired rows and updates oldest.
 func (w *window) evictRows(now time.Time) {
-	limit := now.Add(-w.manifest.MaxContentAge - retentionMargin)
+	limit := w.getExpiryLimit(now)
 	count := 0
 	for ; count < len(w.rows) && w.rows[count].createdAt.Before(limit); count++ {
 		w.heldBytes -= w.rows[count].heldBytes
