@@ -7,7 +7,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// maxBacklogAge is how long a frame waits for its acknowledgement. An origin accepts late frames for as long.
+// maxBacklogAge is how long a frame waits for its acknowledgement, apart from backlog.creditDelay. An origin accepts late frames for as long.
 const maxBacklogAge = 5 * time.Minute
 
 // maxReusedFrames is the largest capacity of a track's queue that is reused for later frames.
@@ -74,6 +74,8 @@ type backlog struct {
 	heldBytes int
 	// resumedAt is the writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones.
 	resumedAt time.Duration
+	// creditDelay is how long the backlog has waited for credit, in which it does not age.
+	creditDelay time.Duration
 	// hasCurrentOrigin is true if the latest origin has protocol version 2 or later.
 	hasCurrentOrigin bool
 }
@@ -160,7 +162,7 @@ func (b *backlog) enforceLimits(now time.Duration) (discarded []Acknowledgement)
 		track := (media.TrackVideo0 + media.Track(step)) % media.Track(media.TrackCount)
 		queue := &b.tracks[track]
 		count, excess := 0, b.bytes-b.maxBytes
-		for count < len(queue.frames) && (excess > 0 || now-queue.frames[count].writtenAt > maxBacklogAge) {
+		for count < len(queue.frames) && (excess > 0 || now-queue.frames[count].writtenAt > maxBacklogAge+b.creditDelay) {
 			excess -= len(queue.frames[count].Data)
 			count++
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"iter"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
@@ -21,6 +22,17 @@ type creditState struct {
 func (s *sender) addCredit(credit publish.Credit) {
 	s.creditBytes, s.requestedBytes = s.creditBytes+credit.Bytes, max(s.requestedBytes-credit.Bytes, 0)
 	s.renditionCount = credit.RenditionCount
+}
+
+// updateCreditDelay takes the time that the backlog has waited for credit since the last call. The delay ends with the frames that have waited.
+func (b *backlog) updateCreditDelay(wait, now time.Duration) {
+	var oldestAge time.Duration
+	for track := range b.tracks {
+		if frame, _ := b.tracks[track].findUnacknowledged(0); frame != nil {
+			oldestAge = max(oldestAge, now-frame.writtenAt)
+		}
+	}
+	b.creditDelay = min(b.creditDelay+wait, oldestAge, media.MaxBacklogDelay)
 }
 
 // listBacklog iterates over the frames that wait for credit: audio, and then the renditions from the lowest up, each oldest first.

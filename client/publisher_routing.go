@@ -53,6 +53,11 @@ func (p *Publisher) maintainLinks() {
 			p.addLink(p.options.URLs[p.seedCount%len(p.options.URLs)])
 			p.seedCount++
 		}
+		var creditWait time.Duration
+		if p.active != nil && !isOriginMissing && p.active.sender.requestedBytes > 0 {
+			creditWait = maintenanceInterval
+		}
+		p.backlog.updateCreditDelay(creditWait, now.Sub(p.startTime))
 		discarded := p.backlog.enforceLimits(now.Sub(p.startTime))
 		p.signalIfDrained()
 		p.mutex.Unlock()

@@ -26,8 +26,10 @@ const (
 	// FullBacklogRecordBytes is the size of most backlog records with video. One of a high bitrate is larger.
 	FullBacklogRecordBytes = 1 << 20
 
-	// BacklogReach bounds the time from the capture of a frame in a backlog record until its entry is written.
+	// BacklogReach bounds the time from the capture of a frame in a backlog record until its entry is written, apart from IndexEntry.BacklogDelay.
 	BacklogReach = 6 * time.Minute
+	// MaxBacklogDelay bounds that delay.
+	MaxBacklogDelay = time.Hour
 
 	// backlogIndexFlag is above the entries of any generation, which would take 13 years to reach it.
 	backlogIndexFlag = 1 << (generationShift - 1)

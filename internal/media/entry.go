@@ -48,6 +48,8 @@ type IndexEntry struct {
 	// ShowStartIndex is the index of the first entry of the show. It is 0 if the show
 	// may have started in an earlier generation, or has had an origin of an earlier release.
 	ShowStartIndex uint64
+	// BacklogDelay is how long hosts have lately waited for credit, in whole seconds. It adds to BacklogReach, for this entry and until the next.
+	BacklogDelay time.Duration
 }
 
 // TrackEntry describes one track of an IndexEntry. The time range is always

@@ -3,6 +3,7 @@ package media
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/protocol/wire"
 )
@@ -19,6 +20,7 @@ const (
 	fieldSession        = 5
 	fieldIsHandoverDue  = 6
 	fieldShowStartIndex = 7
+	fieldBacklogDelay   = 8
 
 	fieldEventSequence = 1
 	fieldEventPriority = 2
@@ -38,6 +40,7 @@ func (e *IndexEntry) AppendExtension(buffer []byte) []byte {
 	buffer = wire.AppendBoolField(buffer, fieldIsShed, e.IsShed)
 	buffer = wire.AppendBoolField(wire.AppendUintField(buffer, fieldSession, e.Session), fieldIsHandoverDue, e.IsHandoverDue)
 	buffer = wire.AppendUintField(buffer, fieldShowStartIndex, e.ShowStartIndex)
+	buffer = wire.AppendUintField(buffer, fieldBacklogDelay, uint64(e.BacklogDelay/time.Second))
 	var scratch [32]byte
 	eventsStart, hasEventFields := len(buffer), false
 	for _, event := range e.Events {
@@ -76,6 +79,8 @@ func (e *IndexEntry) DecodeExtension(extension []byte) error {
 			e.IsHandoverDue = field.Uint != 0
 		case field.Number == fieldShowStartIndex:
 			e.ShowStartIndex = field.Uint
+		case field.Number == fieldBacklogDelay:
+			e.BacklogDelay = time.Duration(min(field.Uint, uint64(MaxBacklogDelay/time.Second))) * time.Second
 		case field.Number == fieldEvent && len(events) > 0:
 			events[0].readExtension(&reader, field.Bytes)
 			events = events[1:]

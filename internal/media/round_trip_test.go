@@ -59,7 +59,7 @@ func drawEntry(t *rapid.T) IndexEntry {
 		Index: draw[uint64](t), Segment: draw[uint64](t), PartInSegment: rapid.IntRange(0, 100).Draw(t, "part"), DiscontinuitySequence: draw[uint64](t),
 		Start: draw[time.Duration](t), Duration: draw[time.Duration](t), CaptureTime: GetSessionStart(drawSession(t)), CutDelay: drawDuration(t),
 		Hold: draw[bool](t), EndOfShow: draw[bool](t), AccessVersion: draw[uint64](t), NextEventSequence: draw[uint64](t), IsShed: draw[bool](t), Tracks: []TrackEntry{},
-		Session: drawSession(t), IsHandoverDue: draw[bool](t), ShowStartIndex: draw[uint64](t),
+		Session: drawSession(t), IsHandoverDue: draw[bool](t), ShowStartIndex: draw[uint64](t), BacklogDelay: time.Duration(rapid.IntRange(0, 3600).Draw(t, "backlog delay")) * time.Second,
 		Events: drawList(t, 0, 20, func() Event {
 			return Event{
 				ID: draw[string](t), Type: draw[string](t), Time: draw[time.Duration](t), Data: drawBytes(t), Sequence: draw[uint64](t), Priority: draw[EventPriority](t),

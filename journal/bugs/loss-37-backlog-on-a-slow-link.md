@@ -10,4 +10,4 @@
 
 **Tests.** `TestStartedBulkIsCompletedOnALinkOfAnySpeed`, `TestBacklogIsSavedOverASlowLinkWithOneCopyOfEachRecord`, `TestRepairCopiesBacklogRecordsOverASlowLink`, `TestNextOriginSavesInheritedBacklogOverASlowLink`, `TestBacklogRecordIsReadForAsLongAsItArrives`, `TestReadAheadKeepsTheQueueOfItsLinkShort`.
 
-**Open.** At 80% CPU load, background work gets a third of the spare time, so a minute of every host's video needs more than the hosts' 5 minutes: `TestMinuteOfEveryHostsBacklogIsSavedInTimeAt80PercentLoad`. All of the spare time would just suffice at 80%, and no share does at 85%.
+**[Fixed later](loss-37-backlog-expires-while-it-waits.md).** At 80% CPU load, background work gets a third of the spare time, so a minute of every host's video needs more than the hosts' 5 minutes: `TestMinuteOfEveryHostsBacklogIsSavedInTimeAt80PercentLoad`. All of the spare time would just suffice at 80%, and no share does at 85%.

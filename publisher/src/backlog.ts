@@ -1,8 +1,9 @@
 // The twin of client/publisher_backlog.go. Times are in ms since the publisher's start.
 import { type Acknowledgement, AUDIO_TRACK, type FrameFields, isVideoTrack, TRACK_COUNT, VIDEO_TRACK } from "./protocol";
 
-/** How long a frame waits for its acknowledgement. An origin accepts late frames for as long. */
+/** How long a frame waits for its acknowledgement, apart from Backlog.creditDelay. An origin accepts late frames for as long. */
 const MAX_BACKLOG_AGE = 5 * 60_000;
+const MAX_CREDIT_DELAY = 60 * 60_000;
 /** The longest that an origin lets audio wait for video. */
 const MAX_VIDEO_LAG = 3000;
 
@@ -63,6 +64,8 @@ export class Backlog {
   /** The writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones. */
   resumedAt = 0;
   private frameCount = 0;
+  /** How long the backlog has waited for credit, in which it does not age. */
+  private creditDelay = 0;
 
   constructor(private readonly maxByteCount: number) {}
 
@@ -126,12 +129,18 @@ export class Backlog {
     });
   }
 
+  /** Takes the time that the backlog has waited for credit since the last call. The delay ends with the frames that have waited. */
+  updateCreditDelay(wait: number, now: number): void {
+    const oldestAge = Math.max(...this.queues.map(({ frames }) => now - (frames[0]?.writtenAt ?? now)));
+    this.creditDelay = Math.min(this.creditDelay + wait, oldestAge, MAX_CREDIT_DELAY);
+  }
+
   /** Discards expired frames, and then the oldest ones of each rendition from the top down and of audio, until the rest fits. */
   enforceLimits(now: number): Acknowledgement[] {
     return [...this.queues.slice(VIDEO_TRACK), this.getQueue(AUDIO_TRACK)].flatMap((queue) => {
       let [count, excess] = [0, this.byteCount - this.maxByteCount];
       for (const frame of queue.frames) {
-        if (excess <= 0 && now - frame.writtenAt <= MAX_BACKLOG_AGE) break;
+        if (excess <= 0 && now - frame.writtenAt <= MAX_BACKLOG_AGE + this.creditDelay) break;
         excess -= frame.data?.length ?? 0;
         count++;
       }

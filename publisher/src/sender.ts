@@ -106,6 +106,10 @@ export class Sender {
     this.skipFrames(Math.max(startedAt - MAX_LIVE_LAG, backlog.resumedAt));
   }
 
+  awaitsCredit(): boolean {
+    return this.requestedBytes > 0;
+  }
+
   /** Makes every frame backlog. */
   markReplaced(): void {
     this.isReplaced = true;

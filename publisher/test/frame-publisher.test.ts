@@ -183,6 +183,20 @@ for (const origin of ["current", "earlier release"] as const) {
   });
 }
 
+test("a backlog does not age while it waits for credit", async (context) => {
+  const { cluster, run, finish } = await startShow(context);
+  await run(2000);
+  for (const url of cluster.replicaUrls) cluster.silentUrls.add(url);
+  await run(5000);
+  cluster.withholdsCredit = true;
+  cluster.silentUrls.clear();
+  await run(2000);
+  await cluster.advance(7 * 60_000);
+  cluster.withholdsCredit = false;
+  cluster.moveOrigin("ws://b");
+  await finish();
+});
+
 test("the publisher never returns to an earlier generation", async (context) => {
   const { cluster, publisher, run } = await startShow(context);
   await run(1000);

@@ -41,6 +41,7 @@ export class MockCluster {
   /** The traffic of these nodes waits. */
   readonly silentUrls = new Set(["ws://down"]);
   losesAcknowledgements = false;
+  withholdsCredit = false;
   /** Fragments are only counted in unsavedVideoBytes. */
   starvesVideo = false;
   unsavedVideoBytes = 0;
@@ -170,7 +171,7 @@ export class MockCluster {
     } else if (type === 12 && isCurrent) {
       this.hasEnded = first === 1;
       this.send(socket, 12, first);
-    } else if (type === 16 && isCurrent) {
+    } else if (type === 16 && isCurrent && !this.withholdsCredit) {
       this.send(socket, 17, first, 5);
     }
   }

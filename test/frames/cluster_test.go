@@ -51,7 +51,10 @@ type cluster struct {
 
 	streamingOptions
 	viewers []*viewer
-	emitted []emittedChunk
+	// An origin grants no credit until creditWithheldUntil, and at most maxCreditBytesPerSecond unless that is 0.
+	creditWithheldUntil     time.Time
+	maxCreditBytesPerSecond int
+	emitted                 []emittedChunk
 	// flushedChunks has the nodes that have flushed each chunk.
 	flushedChunks map[chunkKey]map[string]bool
 	// restoredCount counts the overdue chunks that an origin was given.

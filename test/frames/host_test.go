@@ -110,6 +110,8 @@ type host struct {
 	cluster *cluster
 	// maxBacklogBytes, unless it is 0, is so small that the publisher discards frames in an outage.
 	maxBacklogBytes int
+	// finishTimeout, unless it is 0, replaces the 2 minutes that the last frames may take.
+	finishTimeout time.Duration
 	// beforeLoss, if set, is called after the last frame of the first run. The host is then lost with its backlog.
 	beforeLoss func()
 	mutex      sync.Mutex
@@ -138,7 +140,7 @@ func (h *host) startPublisher() {
 }
 
 func (h *host) finishPublisher(publisher *client.Publisher, endsShow bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(h.finishTimeout, 2*time.Minute))
 	defer cancel()
 	if err := publisher.Finish(ctx, endsShow); endsShow || !errors.Is(err, client.ErrReplaced) {
 		assert.NoError(h.cluster.t, err)

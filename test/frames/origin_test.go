@@ -3,6 +3,7 @@ package frames
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -135,8 +136,14 @@ func (o *origin) grantCredit() {
 	}
 	if time.Now().Before(o.shedsUntil) {
 		credit.RenditionCount = o.renditionCount
-	} else if o.host.requestedBytes > 0 {
-		credit.Bytes = o.node.machine.TakeBacklogCredit(o.stream, o.host.requestedBytes)
+	} else if o.host.requestedBytes > 0 && !time.Now().Before(o.node.creditWithheldUntil) {
+		credit.Bytes = o.node.machine.TakeBacklogCredit(o.stream, min(o.host.requestedBytes, cmp.Or(o.node.maxCreditBytesPerSecond, math.MaxInt)))
+		if o.node.maxCreditBytesPerSecond > 0 {
+			o.node.creditWithheldUntil = time.Now().Add(time.Second)
+		}
+	}
+	if o.host.requestedBytes > 0 {
+		o.cutter.NoteCreditWait(time.Now())
 	}
 	if o.host.requestedBytes -= credit.Bytes; credit != o.host.sentCredit || credit.Bytes > 0 {
 		o.host.sentCredit = credit

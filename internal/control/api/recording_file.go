@@ -45,10 +45,9 @@ func (w *spoolingWriter) Write(data []byte) (int, error) {
 }
 
 // isFinalRange reports whether selection can get no more frames, and has not begun to expire.
-func (s *Server) isFinalRange(selection recording.Range) bool {
-	now := s.env.Transport.Now()
+func (s *Server) isFinalRange(selection recording.Range, backlogDelay time.Duration, now time.Time) bool {
 	isWhole := s.env.Config.Archive != "" || now.Sub(selection.From) < s.env.Config.Retention-time.Minute
-	return isWhole && !selection.To.IsZero() && now.Sub(selection.To) > media.BacklogReach
+	return isWhole && !selection.To.IsZero() && now.Sub(selection.To) > media.BacklogReach+backlogDelay
 }
 
 func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
@@ -56,7 +55,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 	if err != nil {
 		return err
 	}
-	isFinal := s.isFinalRange(selection)
+	requestedAt := s.env.Transport.Now()
 	setFields := func(isProvisional bool) {
 		markProvisional(w, isProvisional)
 		w.Header().Set("Content-Type", "video/mp4")
@@ -64,7 +63,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 	}
 	serveFile := func(file *recording.SpooledFile) {
 		setFields(file.IsProvisional)
-		s.downloads.serveFile(deadlineWriter{w}, r, file, isFinal && !file.IsProvisional)
+		s.downloads.serveFile(deadlineWriter{w}, r, file, s.isFinalRange(selection, file.BacklogDelay, requestedAt) && !file.IsProvisional)
 	}
 	// A request from the first byte on exports the range as it is now. Any other continues the last such file, while that is kept.
 	key := fmt.Sprint(channel.ID, " ", channel.GetFirstGeneration(), " ", r.URL.Query().Encode())
@@ -79,7 +78,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		output := &spoolingWriter{startResponse: func() io.Writer {
 			setFields(isProvisional())
 			return &streamedDownload{Writer: deadlineWriter{w}, downloads: s.downloads, request: r, isFinal: func() bool {
-				return isFinal && !isProvisional() && !store.HasAbsentParts()
+				return s.isFinalRange(selection, export.BacklogDelay, requestedAt) && !isProvisional() && !store.HasAbsentParts()
 			}}
 		}}
 		if r.Header.Get("Range") == "" && r.Method != http.MethodHead {
@@ -99,7 +98,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		case err != nil:
 			return err
 		case output.response == nil:
-			output.file.IsProvisional = isProvisional()
+			output.file.IsProvisional, output.file.BacklogDelay = isProvisional(), export.BacklogDelay
 			output.file.Keep(key)
 			serveFile(output.file)
 		}

@@ -29,6 +29,9 @@ type backlog struct {
 	queuedBytes int
 	// carrierDueAt is the earliest time for an entry that only carries backlog records.
 	carrierDueAt time.Time
+	// delay is how long hosts have waited for credit, most recently at waitedAt.
+	delay    time.Duration
+	waitedAt time.Time
 }
 
 func (b *backlog) hasFrames() bool { return b.queuedBytes > 0 }
@@ -67,7 +70,7 @@ func (c *Cutter) addLateFrame(added *frame) error {
 // markLate makes late a frame of the backlog, unless no reader could find or decode it there.
 func (c *Cutter) markLate(late *frame) {
 	previous := late.input.held.find(late.Number - 1)
-	if c.findCarrierTime(late.findCaptureTime()).Sub(late.findCaptureTime()) > maxLateFrameAge || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
+	if c.findCarrierTime(late.findCaptureTime()).Sub(late.findCaptureTime()) > maxLateFrameAge+c.backlog.delay || late.Track.IsVideo() && !late.Keyframe && previous != nil && previous.isDiscarded {
 		c.discardFrame(late)
 	} else if late.isLate = true; late.Data != nil {
 		c.queueLateFrame(late)

@@ -180,6 +180,7 @@ func (c *Cutter) Tick(now time.Time) {
 		return
 	}
 	if now.Sub(c.session.expiredAt) >= expiryInterval {
+		c.expireBacklogDelay(now)
 		c.session.expire(now, c.heardAt)
 		c.rescueLostParts()
 		c.abandonStalledParts(now)

@@ -72,6 +72,10 @@ func (c *Cutter) AddBacklogFrame(header publish.Frame, config media.TrackConfig,
 		return err
 	}
 	c.session.audioBacklog.noteBacklogFrame(header.Track, now)
+	if known := input.held.find(header.Number); known != nil && known.Data == nil && now.Sub(known.arrivedAt) > resendWindow/2 {
+		// Its live header must not expire before the data that follows.
+		known.arrivedAt = now
+	}
 	added, err := c.registerFrame(input, header, input.backlogFormat, now)
 	if added == nil {
 		return err

@@ -56,6 +56,7 @@ func (c *Cutter) recoverTail(tail []*media.IndexRecord, now time.Time) (err erro
 		last := *c.last
 		c.last, last.EndOfShow = &last, true
 	}
+	c.backlog.delay, c.backlog.waitedAt = c.last.BacklogDelay, findWriteTime(c.last)
 	c.recoverProgress(now)
 	if err != nil {
 		return fmt.Errorf("continue channel %s at index %d: %w", c.options.Channel, c.nextIndex, err)

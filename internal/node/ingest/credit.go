@@ -59,6 +59,9 @@ func (s *show) grantCredit() {
 
 func (s *show) grantHostCredit(host *connection, receiver backlogReceiver) {
 	state := &host.credit
+	if state.requestedBytes > 0 {
+		s.cutter.NoteCreditWait(s.service.env.Transport.Now())
+	}
 	credit := publish.Credit{Bytes: s.takeCredit(receiver, state.requestedBytes), RenditionCount: s.origin.CountLiveRenditions()}
 	if credit.Bytes == 0 && state.requestedBytes > 0 && receiver.AwaitsAudioBacklog() {
 		credit.Bytes = s.origin.TakeAudioBacklogCredit(min(state.requestedBytes, audioCreditBytes))

@@ -219,6 +219,7 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 	name, isValid := replay.ParseName(request.Name)
 	result = File{Status: FileAbsent, Lifetime: listingLifetime}
 	var plan *catalog.SegmentPlan
+	var backlogDelay time.Duration
 	var isClosed bool
 	c.update(func() {
 		switch show := c.catalog.FindShow(request.ShowID); {
@@ -235,7 +236,7 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 		case name.Number < show.Timeline.FirstNumber && show.Timeline.HasExpired:
 			result.Status = FileExpired
 		case name.Number >= show.Timeline.FirstNumber && name.Number < show.Timeline.FirstNumber+show.CountSettledSegments():
-			plan = show.PlanSegment(name.Number)
+			plan, backlogDelay = show.PlanSegment(name.Number), c.catalog.BacklogDelay
 		}
 	})
 	switch {
@@ -252,7 +253,7 @@ func (c *channel) readFile(ctx context.Context, request fileRequest) (result Fil
 		result.Status = FileFound
 		result.Content, err = c.buildSegmentFile(ctx, request, name, plan)
 	}
-	if result.Lifetime = changingLifetime; c.service.now().Sub(plan.Time) > media.BacklogReach+time.Minute {
+	if result.Lifetime = changingLifetime; c.service.now().Sub(plan.Time) > media.BacklogReach+backlogDelay+time.Minute {
 		result.Lifetime = finalLifetime
 	}
 	return result, err

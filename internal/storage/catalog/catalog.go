@@ -33,6 +33,8 @@ type Catalog struct {
 	// HasArchivedShows is true once the catalog has taken the shows of the archive, in the cluster with ClusterID. A restore changes that ID.
 	HasArchivedShows bool   `json:"has_archived_shows,omitempty"`
 	ClusterID        uint64 `json:"cluster_id,omitempty"`
+	// BacklogDelay is that of the last record.
+	BacklogDelay time.Duration `json:"backlog_delay,omitempty"`
 	// Shows is in the order of the log.
 	Shows []*Show `json:"shows,omitempty"`
 	// RecentEvents has the entries with events of the last recording.EventIDLifetime, in the order of the log.
@@ -131,7 +133,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	if entry.Index < c.NextIndex {
 		return nil
 	}
-	c.NextIndex = entry.Index + 1
+	c.NextIndex, c.BacklogDelay = entry.Index+1, entry.BacklogDelay
 	runs, err := ListRuns(record)
 	show := c.GetLatest()
 	isOpen := show != nil && show.Timeline != nil
@@ -327,7 +329,7 @@ func (s *Show) MarkArchived(plan *SegmentPlan, missingCount int, gaps []recordin
 // CloseArchived drops the timelines that the archive has and that can no longer change.
 func (c *Catalog) CloseArchived(now time.Time) (hasChanged bool) {
 	for _, show := range c.Shows {
-		if show.Timeline != nil && show.IsSettled(now) && now.Sub(show.Timeline.LastWriteTime) > closeDelay {
+		if show.Timeline != nil && show.IsSettled(now) && now.Sub(show.Timeline.LastWriteTime) > closeDelay+c.BacklogDelay {
 			show.Timeline, hasChanged = nil, true
 		}
 	}
@@ -343,7 +345,7 @@ func (c *Catalog) Expire(cutoff time.Time) (hasChanged bool) {
 			continue
 		}
 		timeline.dropSegmentsBefore(cutoff)
-		if show.HasEnded && timeline.Segments[0].Time.Before(cutoff) && cutoff.Sub(timeline.LastWriteTime) > closeDelay {
+		if show.HasEnded && timeline.Segments[0].Time.Before(cutoff) && cutoff.Sub(timeline.LastWriteTime) > closeDelay+c.BacklogDelay {
 			show.Timeline, hasChanged = nil, true
 		}
 	}

@@ -212,3 +212,14 @@ func TestBacklogOfAReplacedHostWithoutAPeriodMovesNoOtherFrame(t *testing.T) {
 		}
 	})
 }
+
+func TestShowStaysOpenForTheBacklogDelay(t *testing.T) {
+	shows := New(0)
+	session{length: time.Second, endsShow: true}.addTo(t, shows, Rules{})
+	carrier := media.IndexEntry{Index: shows.NextIndex, CaptureTime: firstStart.Add(time.Second), Hold: true, EndOfShow: true, BacklogDelay: 30 * time.Minute}
+	require.NoError(t, shows.AddRecord(&media.IndexRecord{Entry: carrier, OriginState: (&media.OriginState{}).Encode()}, Rules{}))
+	show := shows.GetLatest()
+	show.ArchivedRevision, show.NotifiedRevision = show.Revision, show.Revision
+	require.False(t, shows.CloseArchived(firstStart.Add(36*time.Minute)))
+	require.True(t, shows.CloseArchived(firstStart.Add(38*time.Minute)))
+}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording/legacy"
@@ -44,6 +45,9 @@ const maxWriteAttempts = 4
 
 // Export is a range whose index has been read.
 type Export struct {
+	// BacklogDelay is how much longer than media.BacklogReach the range can get late frames.
+	BacklogDelay time.Duration
+
 	store     Store
 	selection Range
 	// configs has the first configuration of each exported track, video first.
@@ -67,7 +71,7 @@ func Plan(ctx context.Context, store Store, selection Range) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	export := &Export{store: store, selection: selection, offAirSpans: whole.offAirSpans, lastIndex: whole.lastIndex}
+	export := &Export{BacklogDelay: whole.backlogDelay, store: store, selection: selection, offAirSpans: whole.offAirSpans, lastIndex: whole.lastIndex}
 	spans := whole.formats.ListSpans()
 	for _, span := range spans {
 		if err := export.addSection(ctx, whole, span, len(spans) == 1); err != nil && !errors.Is(err, ErrEmpty) {

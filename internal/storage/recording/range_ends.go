@@ -16,9 +16,32 @@ import (
 // usualWriteDelay exceeds the time from an entry's capture until it is written, except after an outage. A longer delay costs another scan.
 const usualWriteDelay = 4 * time.Second
 
-// scanFirst is the first scan of the index. An entry can have the late frames of any time until it was
-// written, so the scan moves entriesFrom back to the last entry that was written before scanFrom.
+// scanFirst is the first scan of the index. It moves scanTo forward by the BacklogDelay of the last entry before it.
 func (s *indexSummary) scanFirst(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
+	return func(yield func(*media.IndexRecord, error) bool) {
+		var last *media.IndexEntry
+		for records := s.scanWithinReach(ctx); ; {
+			for record, err := range records {
+				if err == nil && last != nil && record.Entry.Index <= last.Index {
+					continue
+				} else if !yield(record, err) || err != nil {
+					return
+				}
+				last = &record.Entry
+			}
+			if last == nil || s.scanTo.IsZero() || last.BacklogDelay <= s.backlogDelay {
+				return
+			}
+			from := s.scanTo
+			s.scanTo, s.backlogDelay = from.Add(last.BacklogDelay-s.backlogDelay), last.BacklogDelay
+			records = s.store.ScanIndex(ctx, s.selection.Channel, from, s.scanTo)
+		}
+	}
+}
+
+// scanWithinReach scans up to scanTo. An entry can have the late frames of any time until it was
+// written, so the scan moves entriesFrom back to the last entry that was written before scanFrom.
+func (s *indexSummary) scanWithinReach(ctx context.Context) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		hasStarted := s.scanFrom.IsZero()
 		for record, err := range s.store.ScanIndex(ctx, s.selection.Channel, s.entriesFrom, s.scanTo) {

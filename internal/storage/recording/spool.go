@@ -40,8 +40,9 @@ func NewSpool(directory string) *Spool {
 
 // SpooledFile is written once, and then read by any number of users.
 type SpooledFile struct {
-	// IsProvisional is for the caller.
+	// IsProvisional and BacklogDelay are for the caller.
 	IsProvisional bool
+	BacklogDelay  time.Duration
 
 	spool     *Spool
 	key       string

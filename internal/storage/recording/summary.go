@@ -25,6 +25,8 @@ type indexSummary struct {
 	selection Range
 	// scanFrom is the capture time from which frames are read. entriesFrom and scanTo are the arguments of every scan.
 	scanFrom, entriesFrom, scanTo time.Time
+	// backlogDelay is what scanTo has beyond media.BacklogReach.
+	backlogDelay time.Duration
 	// hasEarlierEntry is true if an entry of the scan was captured before Range.From.
 	hasEarlierEntry bool
 	// indexSpans has the scanned indexes. lastIndex is the last that has frames or events of the range.

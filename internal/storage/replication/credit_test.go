@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestAudioGetsTheTransferRateOfABusyNodeBeforeVideo(t *testing.T) {
@@ -23,9 +23,8 @@ func TestAudioGetsTheTransferRateOfABusyNodeBeforeVideo(t *testing.T) {
 }
 
 func TestMinuteOfEveryHostsBacklogIsSavedInTimeAt80PercentLoad(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-37", func(t *testing.T) {
-		n := newLoadedNode()
-		n.run(10*time.Second, 0.8, true)
-		require.GreaterOrEqual(t, n.machine.GetTransferRate()*(5*time.Minute).Seconds(), loadedPartRate*time.Minute.Seconds())
-	})
+	n := newLoadedNode()
+	n.run(10*time.Second, 0.8, true)
+	// A backlog does not age while it waits for credit.
+	require.GreaterOrEqual(t, n.machine.GetTransferRate()*media.MaxBacklogDelay.Seconds(), loadedPartRate*time.Minute.Seconds())
 }

@@ -1,0 +1,47 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+)
+
+// A backlog does not age while it waits for the origin's credit. Entries state that time as
+// media.IndexEntry.BacklogDelay, so that readers know how much further its records can be.
+
+const (
+	// maxUnstatedDelay is how far the delay may exceed that of the latest entry. It is within the margin of maxLateFrameAge.
+	maxUnstatedDelay = 15 * time.Second
+	// maxCreditWaitInterval is the longest time between two calls of NoteCreditWait that counts as one wait.
+	maxCreditWaitInterval = 2 * time.Second
+)
+
+// NoteCreditWait takes each tick at which a host has requested credit that it has not got.
+func (c *Cutter) NoteCreditWait(now time.Time) {
+	if elapsed := now.Sub(c.backlog.waitedAt); c.last != nil && elapsed > 0 && elapsed <= maxCreditWaitInterval {
+		c.backlog.delay = min(c.backlog.delay+elapsed, c.last.BacklogDelay+maxUnstatedDelay, media.MaxBacklogDelay)
+	}
+	c.backlog.waitedAt = now
+}
+
+// expireBacklogDelay runs before session.expire. It ends the delay once no host has waited for a resendWindow.
+// Until then, it makes the frames of each part that is about to expire late, because the host will send the others.
+func (c *Cutter) expireBacklogDelay(now time.Time) {
+	if now.Sub(c.backlog.waitedAt) > resendWindow {
+		c.backlog.delay = 0
+	}
+	if c.backlog.delay < time.Second {
+		return
+	}
+	var expiring []*videoPart
+	for _, ranges := range c.session.unsaved {
+		if part := ranges[0].part; part != nil && now.Sub(part.changedAt) > resendWindow {
+			expiring = append(expiring, part)
+		}
+	}
+	slices.SortFunc(expiring, compareParts)
+	for _, part := range expiring {
+		c.abandonPart(part)
+	}
+}

@@ -1,0 +1,61 @@
+package frames
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+// An overload lets a minute's backlog through at about a twelfth of its rate, or not at all for 7 minutes.
+func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
+	const outageStart, outage = 5 * time.Second, time.Minute
+	for name, test := range map[string]struct {
+		showDuration, withheldDuration, failoverTime time.Duration
+		// isShed keeps the video in the backlog, and its headers live. Otherwise the uplink is cut.
+		isShed bool
+	}{
+		"slow credit after the show":     {showDuration: 80 * time.Second},
+		"slow credit for shed video":     {showDuration: 8 * time.Minute, isShed: true},
+		"no credit, and then a failover": {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(1, 0))
+				c := newCluster(t, random, streamingOptions{chunkRandom: random, maxChunkFlush: 5 * time.Millisecond})
+				h, runs := &host{cluster: c, finishTimeout: time.Hour}, []encoderRun{{Duration: test.showDuration, RenditionCount: 1, FrameRate: 15, KeyframeInterval: time.Second}}
+				c.neverSheds, c.reconnectWindow = true, 2*outage
+				if c.creditWithheldUntil = c.startTime.Add(test.withheldDuration); test.withheldDuration == 0 {
+					c.maxCreditBytesPerSecond = 1500
+				}
+				c.schedule(outageStart, func() {
+					if until := time.Now().Add(outage); test.isShed {
+						c.findOrigin().origin.shedsUntil = until
+					} else {
+						c.uplink.cutUntil = until
+					}
+				})
+				if test.failoverTime > 0 {
+					c.schedule(test.failoverTime, func() { c.findOrigin().crash(5 * time.Second) })
+				}
+				h.runShow(t, runs, 5*time.Second)
+				require.Greater(t, time.Since(c.startTime), outageStart+outage+media.BacklogReach)
+				for _, frame := range slices.Concat(h.frames[:]...) {
+					require.True(t, frame.isSaved, "%s is not acknowledged as saved", frame)
+				}
+				for from := time.Duration(0); from < outageStart+outage; from += 20 * time.Second {
+					selection := recording.Range{Channel: channelID, Rendition: media.TrackVideo0, From: c.startTime.Add(from), To: c.startTime.Add(from + 10*time.Second)}
+					h.checkRecording(t, runs, selection)
+				}
+				h.checkArchive(t)
+			})
+		})
+	}
+}
