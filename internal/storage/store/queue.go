@@ -23,6 +23,9 @@ const (
 // liveLifetime is the wait after which a part is of no use to live viewers.
 const liveLifetime = 700 * time.Millisecond
 
+// maxSpareSlots exceeds the slots of a commit while the disk keeps up.
+const maxSpareSlots = 1024
+
 // deferredSlot has the queued writes of a slot whose part yields to the lowest renditions.
 type deferredSlot struct {
 	// writes are in order of arrival.
@@ -42,7 +45,9 @@ type writeQueue struct {
 	// ones that have waited for liveLifetime or are shed. deferred indexes both.
 	live, backlog []*deferredSlot
 	deferred      map[media.PartKey]*deferredSlot
-	shedder       shedder
+	// spareSlots have been taken, and are reused.
+	spareSlots []*deferredSlot
+	shedder    shedder
 	// unflushedBytes counts every payload, and deferredBytes those in live and backlog.
 	unflushedBytes, deferredBytes int
 }
@@ -56,7 +61,8 @@ func (q *writeQueue) push(write *replication.Write, priority Priority, now time.
 		return
 	}
 	if slot == nil {
-		slot = &deferredSlot{class: getClass(priority, key.Channel), queuedAt: now}
+		slot = q.takeSpareSlot()
+		slot.class, slot.queuedAt = getClass(priority, key.Channel), now
 		if q.deferred[key] = slot; priority < PriorityBackground && q.shedder.offer(slot.class, size) {
 			q.live = append(q.live, slot)
 		} else {
@@ -64,6 +70,15 @@ func (q *writeQueue) push(write *replication.Write, priority Priority, now time.
 		}
 	}
 	slot.writes, q.deferredBytes = append(slot.writes, *write), q.deferredBytes+size
+}
+
+func (q *writeQueue) takeSpareSlot() (slot *deferredSlot) {
+	last := len(q.spareSlots) - 1
+	if last < 0 {
+		return &deferredSlot{}
+	}
+	slot, q.spareSlots = q.spareSlots[last], q.spareSlots[:last]
+	return slot
 }
 
 // takeBatch appends the next commit to batch: the urgent writes, of which it returns
@@ -92,6 +107,10 @@ func (q *writeQueue) takeBatch(batch []replication.Write, limit int, now time.Ti
 			slotSize := sumPayloadSizes(writes)
 			batch, size, q.deferredBytes = append(batch, writes...), size+slotSize, q.deferredBytes-slotSize
 			delete(q.deferred, writes[0].Stream.Key(writes[0].Slot))
+			if len(q.spareSlots) < maxSpareSlots {
+				clear(writes)
+				slots[count].writes, q.spareSlots = writes[:0], append(q.spareSlots, slots[count])
+			}
 		}
 		return count
 	}
