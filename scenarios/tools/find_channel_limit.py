@@ -5,23 +5,45 @@ Run it under taskset to limit the cores of all processes. It needs PyYAML.
 """
 
 import argparse
+import contextlib
+import datetime
+import http.client
 import json
 import math
 import os
 import pathlib
+import re
 import subprocess
 import tempfile
 import time
+import urllib.request
 
 import yaml
 
 
-def pin_first_regional_node(bench: subprocess.Popen, description_path: pathlib.Path, cores: list[int]) -> None:
+def pin_first_regional_node(bench: subprocess.Popen, description_path: pathlib.Path, cores: list[int]) -> dict[float, float]:
+    """Returns, once the node has stopped, its streaming share by Unix time."""
     while bench.poll() is None and not description_path.exists():
         time.sleep(0.05)
-    if description_path.exists():
+    shares = {}
+    # The description is missing if the cluster has failed to start, and the connection fails once it stops.
+    with contextlib.suppress(OSError, http.client.HTTPException):
         node = next(node for node in json.loads(description_path.read_text())["nodes"] if node["role"] == "regional")
         subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(node["pid"])], stdout=subprocess.DEVNULL, check=True)
+        while True:
+            with urllib.request.urlopen(node["metrics_url"]) as response:
+                shares[time.time()] = float(re.search(rb"^livedge_replica_streaming_share (.*)", response.read(), re.MULTILINE)[1])
+            time.sleep(1)
+    return shares
+
+
+def require_full_streaming(report: dict, shares: dict[float, float]) -> None:
+    """Fails report unless the pinned node streamed all channels in the second half of the run."""
+    end = datetime.datetime.fromisoformat(report["start"]).timestamp() + report["seconds"]
+    least_share = min((share for sampled_at, share in shares.items() if end - report["seconds"] / 2 <= sampled_at <= end), default=0)
+    if least_share < 1:
+        report["passed"] = False
+        report["failures"].append(f"the pinned node's streaming share is {least_share:.2f}, expected 1")
 
 
 def run_bench(arguments: argparse.Namespace, scale: float) -> dict:
@@ -35,12 +57,14 @@ def run_bench(arguments: argparse.Namespace, scale: float) -> dict:
         command = ["taskset", "--cpu-list", ",".join(map(str, cores[arguments.pin :])), arguments.livedge, "bench", scenario_path, "--quiet"]
         command += ["--report", report_path, "--state-dir", state_directory, "--scale-channels", str(scale), "--scale-viewers", str(scale)]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as bench:
-            if arguments.pin:
-                pin_first_regional_node(bench, state_directory / "cluster.json", cores[: arguments.pin])
+            shares = pin_first_regional_node(bench, state_directory / "cluster.json", cores[: arguments.pin]) if arguments.pin else {}
             _, error_output = bench.communicate()
         if not report_path.exists():
             raise SystemExit(f"livedge bench wrote no report: {error_output}")
-        return json.loads(report_path.read_text())
+        report = json.loads(report_path.read_text())
+        if arguments.pin:
+            require_full_streaming(report, shares)
+        return report
 
 
 def summarize_report(report: dict) -> str:
@@ -60,7 +84,7 @@ def main() -> None:
     parser.add_argument("highest", type=int, help="a channel count that is expected to fail")
     parser.add_argument("--steps", type=int, default=4, help="number of runs")
     parser.add_argument("--livedge", default="livedge", help="the binary")
-    parser.add_argument("--pin", type=int, default=0, metavar="CORES", help="give the first regional node this many cores, and all other processes the rest")
+    parser.add_argument("--pin", type=int, default=0, metavar="CORES", help="give the first regional node this many cores, and all other processes the rest, and require it to stream all channels")
     arguments = parser.parse_args()
     scenario_count = sum(group["count"] for group in yaml.safe_load(arguments.scenario.read_text())["channels"])
     low, high, results = arguments.lowest, arguments.highest, {}
