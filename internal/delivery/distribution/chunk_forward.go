@@ -54,7 +54,13 @@ func (sub *subscriber) forwardChunks(track media.Track) {
 	if length > 0 && track == media.TrackAudio && sub.streamed.Without(track) != 0 {
 		length += maxAudioGroupExcess
 	}
-	unsent := sub.listForwardable(make([]*heldChunk, 0, 16), track)
+	unsent := sub.appendUnsent(make([]*heldChunk, 0, 16), s.chunks[track].listOpen(s.epoch))
+	if count := len(unsent); !sub.sendsChunksEarly() {
+		// The end of a part brings chunks before their notices, which would split a group inside a site.
+		if unsent = slices.DeleteFunc(unsent, func(held *heldChunk) bool { return !held.isReleased() }); len(unsent) < count {
+			length = max(length, s.placement.getGroupLength())
+		}
+	}
 	if len(unsent) == 0 || !isCompleteGroup(unsent[0], unsent[len(unsent)-1], length) {
 		return
 	}
@@ -73,15 +79,6 @@ func (sub *subscriber) sendGroupAudio(track media.Track, index uint64) {
 			sub.chunks.interrupted = sub.chunks.interrupted.With(media.TrackAudio)
 		}
 	}
-}
-
-// listForwardable appends the chunks of the open parts of track that the subscriber lacks and may be sent.
-func (sub *subscriber) listForwardable(unsent []*heldChunk, track media.Track) []*heldChunk {
-	unsent = sub.appendUnsent(unsent, sub.stream.chunks[track].listOpen(sub.stream.epoch))
-	if !sub.sendsChunksEarly() {
-		unsent = slices.DeleteFunc(unsent, func(held *heldChunk) bool { return !held.isReleased() })
-	}
-	return unsent
 }
 
 // isCompleteGroup reports whether the consecutive chunks from first to last span length.
