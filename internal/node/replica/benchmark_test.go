@@ -84,3 +84,20 @@ func BenchmarkReadTail(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkIdleChannels reports what a channel without a show costs each of its replicas. One operation is a second.
+func BenchmarkIdleChannels(b *testing.B) {
+	const channelCount = 20_000
+	names := []string{"a", "b", "c"}
+	f := newFixture(b, nil, names...)
+	for number := range channelCount {
+		f.createChannel(fmt.Sprint("ch", number), names)
+	}
+	// Each stream starts with a repair pass.
+	time.Sleep(5 * time.Second)
+	startCPU := threads.ReadCPUTime()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(float64(threads.ReadCPUTime()-startCPU)/float64(b.N*channelCount*len(names)), "cpu-ns/channel-s")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -92,9 +93,15 @@ func (s *Service) planChanges() (changes []setChange) {
 	s.lock()
 	defer s.unlock()
 	replacementCount, limit := 0, max(minReplacementRate, int(s.machine.GetTransferShare()*float64(s.streamCount))/streamsPerReplacement)
-	for channel := range s.listHeldChannels() {
-		for _, set := range listReplicaSets(channel) {
-			change, found := s.selectChange(channel.ID, &set)
+	streams := s.machine.ListChangingStreams()
+	// No stream whose replacement fails may take the limit in every round.
+	rand.Shuffle(len(streams), func(a, b int) { streams[a], streams[b] = streams[b], streams[a] })
+	for _, stream := range streams {
+		for _, set := range listReplicaSets(s.channels[stream.Channel]) {
+			if set.Generation != stream.Generation {
+				continue
+			}
+			change, found := s.selectChange(stream.Channel, &set)
 			if found && change.Replaced != "" {
 				replacementCount++
 				found = replacementCount <= minReplacementRate || replacementCount <= limit && s.getLag(change.spare) <= replication.BusyLag

@@ -174,9 +174,25 @@ func (c *Config) ApplyChange(change Change, spare string) Config {
 
 // PlanChanges returns the changes to version of the stream's Config that this node may store in the
 // registry, the most urgent first. The caller stores the first that needs no spare node or has one.
-func (m *Machine) PlanChanges(id StreamID, version uint64) (changes []Change) {
-	s := m.streams[id]
-	if s == nil || !s.member || s.config.Version != version {
+func (m *Machine) PlanChanges(id StreamID, version uint64) []Change {
+	if s := m.streams[id]; s != nil && s.config.Version == version {
+		return s.planChanges()
+	}
+	return nil
+}
+
+// ListChangingStreams returns the streams for which ConfirmVersion or PlanChanges may have an effect.
+func (m *Machine) ListChangingStreams() (ids []StreamID) {
+	for _, s := range m.order {
+		if s.rejoin != nil || len(s.planChanges()) > 0 {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
+func (s *stream) planChanges() (changes []Change) {
+	if !s.member {
 		return nil
 	}
 	if s.mustRecordRejoin() || s.isReadmissionOverdue() {
