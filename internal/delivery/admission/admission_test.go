@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/system/starvation"
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
@@ -28,6 +29,8 @@ type modelNode struct {
 	// pause is added to the next sample's lag.
 	pause       time.Duration
 	viewerCount int
+	starvation  starvation.Level
+	siteDelay   time.Duration
 	// isStreaming makes every viewer accept chunks.
 	isStreaming bool
 	// arrivals has the viewers that were sent here, by the Interval in which they count.
@@ -135,6 +138,7 @@ func (m *model) run(duration time.Duration, step func()) {
 			node.Update(m.now, Sample{
 				Lag: node.measureLag() + node.pause, LoopUtilization: min(1, node.measureDemand()), CPUUtilization: min(node.measureCost(), node.speed) / node.cores,
 				ViewerCount: node.viewerCount, StreamingViewerCount: node.countStreamingViewers(), Audiences: []Audience{audience},
+				Starvation: node.starvation, SiteDelay: node.siteDelay,
 				Machine: Machine{ID: node.name, Utilization: min(1, float64(node.viewerCount)/cmp.Or(node.machineCapacity, math.Inf(1)))},
 			})
 			node.pause = 0

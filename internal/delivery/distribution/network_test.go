@@ -11,6 +11,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
 const (
@@ -43,7 +44,8 @@ type simulatedLink struct {
 	// cutAt is when the link stopped delivering, or zero.
 	cutAt time.Time
 	// peerLag is what the receiver reports of its event loop.
-	peerLag time.Duration
+	peerLag        time.Duration
+	peerStarvation starvation.Level
 	// pausedUntil delays the messages that would arrive before it.
 	pausedUntil time.Time
 	// queueDelay is added to the round trip that both ends measure.
@@ -188,7 +190,7 @@ func (e endpoint) Peer(name string) transport.PeerStatus {
 	link, reverse := e.getLink(e.name, name), e.getLink(name, e.name)
 	status := transport.PeerStatus{
 		Name: name, Alive: true, LastHeard: time.Now(), MinRTT: link.delay + reverse.delay,
-		PeerLag: link.peerLag, Cutoff: link.getCutoff(), PeerCutoff: reverse.getCutoff(),
+		PeerLag: link.peerLag, PeerStarvation: link.peerStarvation, Cutoff: link.getCutoff(), PeerCutoff: reverse.getCutoff(),
 	}
 	status.RTT = status.MinRTT + link.queueDelay + reverse.queueDelay
 	if !link.cutAt.IsZero() {

@@ -118,8 +118,9 @@ func (sub *subscriber) updateShedKey() {
 // and at least back to its position, which is then that of its own subscribers.
 func (sub *subscriber) startIndexTrack() {
 	w, lacking := &sub.stream.window, sub.ranges[media.TrackIndex]
-	// What one node of a site has listed, all of them must be able to serve.
-	isLimited := sub.depth == 0 && (sub.mode == modeProbe || sub.peer.verdict.Load().shedsLiveVideo())
+	// What one node of a site has listed, all of them must be able to serve. So must an owner that joins for their probes.
+	isOwnerJoin := sub.stream.hub.Tier == TierRelay && sub.joining.Contains(media.TrackIndex)
+	isLimited := sub.depth == 0 && (sub.mode == modeProbe && !isOwnerJoin || sub.peer.verdict.Load().shedsLiveVideo())
 	isRecent := lacking.from != 0 && lacking.from+recentPartCount > w.newestSaved
 	if sub.joining.Contains(media.TrackIndex) || isLimited && !isRecent {
 		if sub.windowStart = w.oldest; isLimited {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/internal/system/starvation"
 )
 
-// updateHandoverDelay reports whether the node is leaving, and has announced that for less than replication.HandoverDelay.
+// handoverDelay is how long entries announce a planned handover. Players need it to grow their buffers for the pause.
+const handoverDelay = 2200 * time.Millisecond
+
+// updateHandoverDelay reports whether the node is leaving, and has announced that for less than handoverDelay.
 func (s *Service) updateHandoverDelay() bool {
 	isLeaving := s.isLeaving()
 	if s.isHandoverDue.Store(isLeaving || s.env.Transport.GetStarvation() == starvation.Starved); !isLeaving {
@@ -17,7 +19,7 @@ func (s *Service) updateHandoverDelay() bool {
 	} else if s.leavingSince.IsZero() {
 		s.leavingSince = time.Now()
 	}
-	return isLeaving && time.Since(s.leavingSince) < replication.HandoverDelay
+	return isLeaving && time.Since(s.leavingSince) < handoverDelay
 }
 
 // IsHandoverDue reports whether the node will soon hand over its origins.

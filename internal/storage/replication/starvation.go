@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// HandoverDelay is how long entries announce a planned handover. Players need it to grow their buffers for the pause.
-	HandoverDelay = 2200 * time.Millisecond
+	// announcementTime is how long the entries of a starved node announce its handovers. Players grow their buffers by 200 ms in it.
+	announcementTime = 1500 * time.Millisecond
 	// plannedMoveRate limits, per second and node, the handovers from a starved node that still keeps up.
 	plannedMoveRate = 50
 )
@@ -26,7 +26,7 @@ func (m *Machine) observeStarvation(level starvation.Level) {
 	}
 }
 
-// isStarvedAndLate reports whether a starved node already delays viewers, so that its origins cannot wait for HandoverDelay.
+// isStarvedAndLate reports whether a starved node already delays viewers, so that its origins cannot wait for announcementTime.
 func (m *Machine) isStarvedAndLate() bool {
 	return m.node.Starvation == starvation.Starved && (m.node.Lag > 2*BusyLag || m.isOverloaded() || m.isShedding())
 }
@@ -36,7 +36,7 @@ func (s *stream) selectStarvationMove() ([]*peer, *rate.Limiter) {
 	m, limiter := s.machine, s.machine.plannedMoves
 	if m.isStarvedAndLate() {
 		limiter = m.urgentMoves
-	} else if m.node.Starvation != starvation.Starved || m.now < m.starvedAt+HandoverDelay {
+	} else if m.node.Starvation != starvation.Starved || m.now < m.starvedAt+announcementTime {
 		return nil, nil
 	}
 	// Where all machines lose time, a move gains nothing.

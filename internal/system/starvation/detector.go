@@ -36,7 +36,7 @@ const (
 	// No probe starts within quietFactor times a pause, because the runs between long pauses are long too.
 	quietFactor = 6
 
-	// A timer is late from minLateness. A pause counts as maxPause, so that one alone starves no node.
+	// A timer is late from minLateness. A pause counts as at most maxPause.
 	minLateness, maxPause = 20 * time.Millisecond, 800 * time.Millisecond
 	// lateAllowance is a share of the timers. It grows by usualWeight of the share that was late at least usualDelay ago, up to maxLateAllowance.
 	lateAllowance, usualWeight, maxLateAllowance, usualDelay = 0.28, 0.6, 0.4, 3 * time.Second
