@@ -23,6 +23,8 @@ const (
 	watchDuration = 2 * time.Second
 	// slowNoticeDelay is the time from an index record to its notice that marks the sender as the origin, or its disk as slow.
 	slowNoticeDelay = 20 * time.Millisecond
+	// A stream watches the first watchedOwnerCount possible owners of its site, and the others once one of those is unfit.
+	watchedOwnerCount = 3
 )
 
 // route chooses a stream's sources from the verdicts on its candidates. A failed
@@ -35,6 +37,8 @@ type route struct {
 	members    *cluster.Members
 	record     *cluster.Channel
 	parent     string
+	// hasSpareOwners is set while candidates omit owners beyond watchedOwnerCount, which needsAllOwners ends for good.
+	hasSpareOwners, needsAllOwners bool
 
 	// sources has the primary, the source of the probe, and those that send notices until watchUntil.
 	sources    []*source
@@ -124,6 +128,10 @@ func (r *route) update() {
 	s := r.stream
 	if record, _ := s.hub.Directory.FindChannel(s.channel); record != r.record || r.members != s.hub.Directory.Members() {
 		r.record, r.members = record, s.hub.Directory.Members()
+		r.setCandidates(r.omitSpareOwners(s.hub.router.listCandidates(s.channel, r.parent)))
+	}
+	if r.hasSpareOwners && slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.isOwner() && c.isUnfit() }) {
+		r.hasSpareOwners, r.needsAllOwners = false, true
 		r.setCandidates(s.hub.router.listCandidates(s.channel, r.parent))
 	}
 	if r.primary == nil {
@@ -170,6 +178,27 @@ func (r *route) setParent(name string) {
 		r.parent, r.members = name, nil
 		r.stream.wake()
 	}
+}
+
+// omitSpareOwners keeps the heartbeats of a site with few channels from growing with the square of its nodes.
+func (r *route) omitSpareOwners(candidates []candidate) []candidate {
+	ownerCount := 0
+	kept := slices.DeleteFunc(candidates, func(c candidate) bool {
+		if c.isOwner() {
+			ownerCount++
+		}
+		return c.isOwner() && ownerCount > watchedOwnerCount && !r.needsAllOwners
+	})
+	r.hasSpareOwners = len(kept) < len(candidates)
+	return kept
+}
+
+// isOwner reports whether c ranks before this node as the owner of the channel in its site.
+func (c *candidate) isOwner() bool { return c.depth == 1 }
+
+func (c *candidate) isUnfit() bool {
+	verdict := c.peer.verdict.Load()
+	return verdict.health == healthFailed || verdict.health == healthBacklogged || verdict.isDraining || c.isAvoided()
 }
 
 func (r *route) setCandidates(candidates []candidate) {
