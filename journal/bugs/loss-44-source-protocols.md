@@ -12,7 +12,11 @@
 
 **Cost.** ffmpeg logs an error for each 20 ms of a gap, which the node discards. A gap under 9 ms is filled only once such gaps add up to that.
 
-**Test.** `TestAudioAfterALossStartsAtItsFullLevel`.
+**Test.** `TestAudioAfterALossStartsAtItsFullLevel` had 79 ms of silence for a loss of 20 ms.
+
+**Not reproduced.** Stalls of the path of 2 s gave no dropout on real processes, before or after the fix, in one run each.
+
+**Open.** After 0.5 s of video without audio, the converter is flushed with silence. If the audio was only delayed, the AAC frames at that point keep 11 to 24 ms of it (`TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence`). No fix was built: withholding those frames loses the end of the sound at every real pause, or sends it late by the pause's length, which the flush exists to prevent.
 
 ## A short pause of WHIP's audio needed two sender reports
 

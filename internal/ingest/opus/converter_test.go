@@ -19,6 +19,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func runFFmpeg(t *testing.T, input []byte, arguments string) []byte {
@@ -212,31 +213,49 @@ func TestAudioAfterAPauseStartsAtItsFullLevel(t *testing.T) {
 	}
 }
 
+// countSilentMilliseconds converts a steady tone of 3 s, and returns its silence from 0.5 s to 2.5 s. beforePacket reports whether a packet arrives.
+func countSilentMilliseconds(t *testing.T, packets [][]byte, beforePacket func(converter *Converter, index int) bool) (silentCount int) {
+	queue := source.NewQueue()
+	converter, err := Start(queue)
+	require.NoError(t, err)
+	for index, packet := range packets {
+		if beforePacket(converter, index) {
+			require.NoError(t, converter.WritePacket(int64(firstTicks+index*packetSamples), packet))
+		}
+	}
+	converter.Close()
+	queue.Finish(io.EOF)
+	pcm, frameTimes := decodeFrames(t, queue)
+	const periodSize = 2 * SampleRate / 1000
+	for period := range slices.Chunk(pcm[int((500*time.Millisecond-frameTimes[0]).Milliseconds())*periodSize:][:2000*periodSize], periodSize) {
+		var peak int16
+		for sample := range slices.Chunk(period, 2) {
+			peak = max(peak, int16(binary.LittleEndian.Uint16(sample)))
+		}
+		if peak < 6000 {
+			silentCount++
+		}
+	}
+	return silentCount
+}
+
+const steadyTone = `0.5*sin(6283*t):s=48000:d=3`
+
 func TestAudioAfterALossStartsAtItsFullLevel(t *testing.T) {
-	packets := encodeOpus(t, `0.5*sin(6283*t):s=48000:d=3`)
+	packets := encodeOpus(t, steadyTone)
 	for _, lostCount := range []int{1, 3, 20, 49} {
-		queue := source.NewQueue()
-		converter, err := Start(queue)
-		require.NoError(t, err)
-		for index, packet := range packets {
-			if index < 50 || index >= 50+lostCount {
-				require.NoError(t, converter.WritePacket(int64(firstTicks+index*packetSamples), packet))
-			}
-		}
-		converter.Close()
-		queue.Finish(io.EOF)
-		pcm, frameTimes := decodeFrames(t, queue)
-		const periodSize = 2 * SampleRate / 1000
-		var silentCount int
-		for period := range slices.Chunk(pcm[int((500*time.Millisecond-frameTimes[0]).Milliseconds())*periodSize:][:2000*periodSize], periodSize) {
-			var peak int16
-			for sample := range slices.Chunk(period, 2) {
-				peak = max(peak, int16(binary.LittleEndian.Uint16(sample)))
-			}
-			if peak < 6000 {
-				silentCount++
-			}
-		}
+		silentCount := countSilentMilliseconds(t, packets, func(_ *Converter, index int) bool { return index < 50 || index >= 50+lostCount })
 		require.InDelta(t, 20*lostCount, silentCount, 5, "silent milliseconds after the loss of %d packets", lostCount)
 	}
+}
+
+func TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-44", func(t *testing.T) {
+		packets := encodeOpus(t, steadyTone)
+		var counts []int
+		for flushIndex := 50; flushIndex < 66; flushIndex += 3 {
+			counts = append(counts, countSilentMilliseconds(t, packets, func(converter *Converter, index int) bool { return index != flushIndex || converter.Flush() == nil }))
+		}
+		require.Zero(t, slices.Max(counts), "silent milliseconds: %v", counts)
+	})
 }
