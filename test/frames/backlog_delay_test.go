@@ -20,9 +20,12 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 		showDuration, withheldDuration, failoverTime time.Duration
 		// isShed keeps the video in the backlog, and its headers live. Otherwise the uplink is cut.
 		isShed bool
+		// hasFullDisks makes the followers refuse video for withheldDuration.
+		hasFullDisks bool
 	}{
 		"slow credit after the show":     {showDuration: 80 * time.Second},
 		"slow credit for shed video":     {showDuration: 8 * time.Minute, isShed: true},
+		"full disks":                     {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
 		"no credit, and then a failover": {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -40,6 +43,13 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 						c.findOrigin().origin.shedsUntil = until
 					} else {
 						c.uplink.cutUntil = until
+					}
+				})
+				c.schedule(outageStart+outage, func() {
+					for _, n := range c.nodes {
+						if test.hasFullDisks && n != c.findOrigin() {
+							n.slowUntil = c.creditWithheldUntil
+						}
 					}
 				})
 				if test.failoverTime > 0 {

@@ -149,9 +149,10 @@ func (c *Cutter) discardFrame(discarded *frame) {
 }
 
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.
-func (s *session) expire(now, heardAt time.Time) {
+// The host keeps its frames for backlogDelay longer, and so awaits the acknowledgement of an appended slot for as long.
+func (s *session) expire(now, heardAt time.Time, backlogDelay time.Duration) {
 	s.expiredAt = now
-	isExpired := func(named *frameRange) bool { return now.Sub(named.changedAt) > resendWindow }
+	isExpired := func(named *frameRange) bool { return now.Sub(named.changedAt) > resendWindow+backlogDelay }
 	maps.DeleteFunc(s.unsaved, func(_ slot, ranges []*frameRange) bool { return isExpired(ranges[0]) })
 	for _, input := range s.inputs {
 		if input == nil {

@@ -26,7 +26,7 @@ func (c *Cutter) NoteCreditWait(now time.Time) {
 }
 
 // expireBacklogDelay runs before session.expire. It ends the delay once no host has waited for a resendWindow.
-// Until then, it makes the frames of each part that is about to expire late, because the host will send the others.
+// Until then, it makes the frames of each part that is incomplete after a resendWindow late, because its headers take memory.
 func (c *Cutter) expireBacklogDelay(now time.Time) {
 	if now.Sub(c.backlog.waitedAt) > resendWindow {
 		c.backlog.delay = 0

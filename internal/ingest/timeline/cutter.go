@@ -181,7 +181,7 @@ func (c *Cutter) Tick(now time.Time) {
 	}
 	if now.Sub(c.session.expiredAt) >= expiryInterval {
 		c.expireBacklogDelay(now)
-		c.session.expire(now, c.heardAt)
+		c.session.expire(now, c.heardAt, c.backlog.delay.Truncate(time.Second))
 		c.rescueLostParts()
 		c.abandonStalledParts(now)
 		c.expireRestored(now)

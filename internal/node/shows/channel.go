@@ -214,7 +214,7 @@ func (c *channel) update(change func()) {
 // isUnfinished reports whether a show runs, or waits for the archive or the webhook.
 func (c *channel) isUnfinished() bool {
 	for _, show := range slices.Backward(c.catalog.Shows) {
-		if show.Timeline != nil && (!show.HasEnded || c.service.archive != nil && !show.IsSettled(c.service.now())) {
+		if show.Timeline != nil && (!show.HasEnded || c.service.archive != nil && !show.IsSettled(c.service.now().Add(-c.catalog.BacklogDelay))) {
 			return true
 		}
 	}

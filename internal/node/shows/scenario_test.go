@@ -3,16 +3,19 @@ package shows
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/replay"
 	"github.com/sobel-market/livedge/internal/testbed/savedshow"
@@ -313,5 +316,35 @@ func TestScanOfTheArchiveEndsAtARunningShow(t *testing.T) {
 		require.NoError(s, err)
 		require.Empty(s, records)
 		require.Equal(s, request.Next, next)
+	})
+}
+
+func TestPartsThatAreSavedWithinTheBacklogDelayAreArchived(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
+		c.startNodes()
+		c.startHost()
+		startedAt, unsaved := time.Now(), [][]byte{}
+		c.host.editEntry = func(entry *savedEntry) {
+			entry.record.Entry.BacklogDelay = time.Since(startedAt).Truncate(time.Second)
+			unsaved = append(unsaved, entry.slots[media.TrackVideo0])
+			entry.slots = map[media.Track][]byte{media.TrackIndex: entry.record.Encode()}
+		}
+		s.runFor(7 * time.Minute)
+		c.endShow()
+		s.runFor(time.Minute)
+		saveVideo := func(first int) {
+			c.update(func() {
+				for index := first; index < len(unsaved); index++ {
+					c.entries[index].slots[media.TrackVideo0] = unsaved[index]
+				}
+			})
+			s.runFor(time.Minute)
+		}
+		// The segments before these are more than one search takes.
+		lastEntries := len(unsaved) - 50
+		saveVideo(lastEntries)
+		require.Subset(s, slices.Concat(slices.Collect(maps.Values(s.store.listReplays()))...), c.entries[len(unsaved)-1].items)
+		saveVideo(0)
+		s.requireArchive(c)
 	})
 }

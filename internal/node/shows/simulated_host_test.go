@@ -25,6 +25,8 @@ type simulatedHost struct {
 	label string
 	// nextTime is when the next entry is complete.
 	nextTime time.Time
+	// editEntry, if set, changes each entry before it is saved.
+	editEntry func(*savedEntry)
 }
 
 func (c *simulatedCluster) createChannel() {
@@ -63,7 +65,7 @@ func (c *simulatedCluster) startHost() {
 	start := time.Now().Add(time.Duration(len(c.name)) * time.Microsecond)
 	generator, err := savedshow.New(synthetic.Options{Channel: label, VideoBitrates: []int{20_000}, AudioBitrate: 16_000, StartTime: start})
 	require.NoError(c.t, err)
-	c.host = &simulatedHost{generator, label, time.Now().Add(savedshow.PartDuration)}
+	c.host = &simulatedHost{generator: generator, label: label, nextTime: time.Now().Add(savedshow.PartDuration)}
 }
 
 // saveEntry saves the host's next entry on the largest group of connected nodes. Every fifth has a bid.
@@ -85,6 +87,9 @@ func (c *simulatedCluster) saveEntry(endsShow bool) {
 			stamp, _ := track.readStamp(frame.Data)
 			entry.items = append(entry.items, formatFrame(stamp))
 		}
+	}
+	if c.host.editEntry != nil {
+		c.host.editEntry(&entry)
 	}
 	var holders []*simulatedNode
 	c.update(func() {

@@ -39,6 +39,8 @@ const (
 // uploader is the state of channel.upload, which has one goroutine at a time.
 type uploader struct {
 	retryAt, recheckedAt, publishedAt, notifyAt time.Time
+	// recheckedCount is the number of segments that the next search for parts leaves out.
+	recheckedCount int
 	// hasUnpublished is true if the archive's playlists may lack a segment that it has.
 	hasUnpublished bool
 	// published is nil unless the last publication has succeeded, and was of a running show.
@@ -94,19 +96,29 @@ func (c *channel) listSegmentJobs() (jobs []segmentJob) {
 	if rechecks {
 		c.uploader.recheckedAt = time.Now()
 	}
-	addJobs := func(isDue func(*catalog.Segment) bool, limit int) {
+	// addJobs leaves out the first skipCount segments that are due, and reports whether it has reached limit.
+	addJobs := func(isDue func(*catalog.Segment) bool, skipCount, limit int) bool {
 		for _, show := range c.catalog.Shows {
 			for index := 0; show.Timeline != nil && index < show.CountSettledSegments() && len(jobs) < limit; index++ {
-				if isDue(&show.Timeline.Segments[index]) {
+				if !isDue(&show.Timeline.Segments[index]) {
+					continue
+				} else if skipCount--; skipCount < 0 {
 					jobs = append(jobs, segmentJob{show.ID, show.PlanSegment(show.Timeline.FirstNumber + index), show.Timeline.FormerID != ""})
 				}
 			}
 		}
+		return len(jobs) == limit
 	}
-	addJobs(func(segment *catalog.Segment) bool { return !segment.IsArchived() }, maxSegmentsPerUpload)
-	addJobs(func(segment *catalog.Segment) bool {
-		return rechecks && segment.IsArchived() && segment.AwaitsParts(now)
-	}, 6*maxSegmentsPerUpload)
+	addJobs(func(segment *catalog.Segment) bool { return !segment.IsArchived() }, 0, maxSegmentsPerUpload)
+	if newCount := len(jobs); rechecks {
+		// After a backlog delay, more segments await parts than one search takes, so the searches continue each other.
+		hasMore := addJobs(func(segment *catalog.Segment) bool {
+			return segment.IsArchived() && segment.AwaitsParts(now.Add(-c.catalog.BacklogDelay))
+		}, c.uploader.recheckedCount, 6*maxSegmentsPerUpload)
+		if c.uploader.recheckedCount += len(jobs) - newCount; !hasMore {
+			c.uploader.recheckedCount = 0
+		}
+	}
 	return jobs
 }
 
