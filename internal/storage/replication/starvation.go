@@ -27,8 +27,9 @@ func (m *Machine) observeStarvation(level starvation.Level) {
 }
 
 // isStarvedAndLate reports whether a starved node already delays viewers, so that its origins cannot wait for announcementTime.
+// Any other hands over between two parts, since a forced move to a distant replica leaves a gap.
 func (m *Machine) isStarvedAndLate() bool {
-	return m.node.Starvation == starvation.Starved && (m.node.Lag > 2*BusyLag || m.isOverloaded() || m.isShedding())
+	return m.node.Starvation == starvation.Starved && (m.overloadShare > 0.25 || m.pause > 0)
 }
 
 // selectStarvationMove is selectMove for a starved node.
