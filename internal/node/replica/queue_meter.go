@@ -9,6 +9,9 @@ import (
 // maxInlineTime is the time for the actions of all shards in one tick up to which waking a shard's goroutine costs more than it gains.
 const maxInlineTime = tickInterval / 3
 
+// busyAverageTicks is the time constant of queueMeter.averageBusyTime.
+const busyAverageTicks = 16
+
 // meterEpoch is the origin of the times in a queueMeter, in which 0 means none.
 var meterEpoch = time.Now().Add(-time.Second)
 
@@ -21,6 +24,8 @@ type queueMeter struct {
 	queuedAt, batchQueuedAt atomic.Int64
 	// batchStartedAt is the time from which busyTime lacks the running batch.
 	batchStartedAt, busyTime atomic.Int64
+	// averageBusyTime is that of recent ticks. Only busiestStage uses it.
+	averageBusyTime time.Duration
 }
 
 // markQueued records the arrival of an item at the empty queue. It requires the queue's mutex.
@@ -70,15 +75,28 @@ func (s *Service) measureQueueDelay() (delay time.Duration) {
 	return delay
 }
 
+// busiestStage finds, in one tick, the busy time of the stage that has lately been the busiest.
+// The largest time of each tick would add up the bursts of different stages.
+type busiestStage struct{ averageBusyTime, busyTime time.Duration }
+
+func (b *busiestStage) add(meter *queueMeter, busyTime time.Duration) {
+	if meter.averageBusyTime += (busyTime - meter.averageBusyTime) / busyAverageTicks; meter.averageBusyTime > b.averageBusyTime {
+		*b = busiestStage{meter.averageBusyTime, busyTime}
+	}
+}
+
 // measureBusyTime returns a value for replication.NodeState.BusyTime, and updates s.needsParallelism. Only tick calls it.
 func (s *Service) measureBusyTime() time.Duration {
-	var busiest, total time.Duration
+	var total time.Duration
+	var busiest busiestStage
 	exclusiveTime := s.exclusiveMeter.takeBusyTime()
 	for _, shard := range s.shards {
 		actionTime := shard.queue.meter.takeBusyTime()
-		busiest, total = max(busiest, exclusiveTime+actionTime, shard.eventQueue.meter.takeBusyTime()), total+actionTime
+		total += actionTime
+		busiest.add(&shard.queue.meter, exclusiveTime+actionTime)
+		busiest.add(&shard.eventQueue.meter, shard.eventQueue.meter.takeBusyTime())
 	}
 	s.needsParallelism.Store(len(s.shards) > 1 && total > maxInlineTime)
-	s.busyTime += busiest
+	s.busyTime += busiest.busyTime
 	return s.busyTime
 }

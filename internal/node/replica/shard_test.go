@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,4 +123,20 @@ func TestObserverThatBlocksInOneShardGetsTheEventsOfTheOthers(t *testing.T) {
 		}
 	}
 	assert.Positive(t, otherCount)
+}
+
+func TestBusyTimeIsThatOfOneStageAndNotTheSumOfTheirBursts(t *testing.T) {
+	const tickCount = 400
+	meters := make([]queueMeter, 4)
+	var total time.Duration
+	for tick := range tickCount {
+		var busiest busiestStage
+		// The first stage is always half busy, and each of the others is saturated in every third tick.
+		busiest.add(&meters[0], tickInterval/2)
+		for index := range 3 {
+			busiest.add(&meters[1+index], tickInterval*time.Duration(1-min((tick+index)%3, 1)))
+		}
+		total += busiest.busyTime
+	}
+	require.InEpsilon(t, tickCount*tickInterval/2, total, 0.05)
 }
