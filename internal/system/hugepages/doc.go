@@ -1,4 +1,4 @@
-// Package hugepages backs the Go heap with transparent huge pages.
+// Package hugepages backs the Go heap and the program with transparent huge pages.
 //
 // A node touches the state of thousands of channels and connections in turn, so with small pages most of those
 // accesses miss the TLB, which is expensive in a virtual machine. Go never asks for huge pages, and most

@@ -2,6 +2,7 @@ package hugepages
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"reflect"
 	"runtime/debug"
@@ -25,6 +26,16 @@ func readMapping(t *testing.T, address uintptr) map[string][]string {
 		}
 	}
 	return fields
+}
+
+func TestProgramRangesAreTheWholeHugePagesOfTheFirstReadOnlyMappings(t *testing.T) {
+	const mappings = `00400000-014d7000 r-xp 00000000 fe:00 7 /bin/livedge
+014d7000-02988000 r--p 010d7000 fe:00 7 /bin/livedge
+02988000-02990000 r--p 02588000 fe:00 7 /bin/livedge
+02990000-03000000 rw-p 02590000 fe:00 7 /bin/livedge
+7f000000-7f800000 r--p 00000000 fe:00 8 /lib/libc.so
+`
+	require.Equal(t, map[uintptr]uintptr{0x400000: 0x1400000, 0x1600000: 0x2800000}, maps.Collect(listProgramRanges(mappings)))
 }
 
 func TestLaterAllocationsAreAdvisedAndTheRangeTakesNoMemory(t *testing.T) {
