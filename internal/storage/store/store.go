@@ -32,7 +32,7 @@ const (
 // commits larger. Video is rarely read, and allocating page cache for it took
 // over a quarter of a regional node's CPU. See journal/part-log.md.
 var (
-	indexSettings = logSettings{name: "index", queueLimit: 32 << 20, commitInterval: 5 * time.Millisecond, isOrdered: true}
+	indexSettings = logSettings{name: "index", queueLimit: 32 << 20, commitInterval: 10 * time.Millisecond, isOrdered: true}
 	mediaSettings = logSettings{name: "media", queueLimit: 256 << 20, commitInterval: 10 * time.Millisecond, isDirect: true}
 )
 
