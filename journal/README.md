@@ -29,6 +29,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Bulk transfers](bulk-progress.md) | Timeouts stand still while a link carries the message |
 | [Export by identity](export-by-identity.md) | Recordings merge frames by session and number. A frozen reader handles earlier data |
 | [A replica's history](replica-history.md) | What a replica may answer after losses and replacements |
+| [Starved machines](starved-machines.md) | Each node judges its own machine by evidence that outlasts its load, and all its work leaves on that verdict |
 | [Replication under overload](replica-load.md) | One copy of the audio crosses a cap, and repair yields to live media |
 | [Recovery from overload](overload-recovery.md) | Hosts send their backlog against credit, and moves need room. Origin starts after a partition fall from 22 to 2 for a channel |
 | [Measuring overload](overload-measurement.md) | Lag is the age of the oldest live work. Without steal, the longest silence of `regional-degradation` falls from 63 s to 1 s, and it still misses its delay limits |

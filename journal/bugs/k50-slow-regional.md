@@ -11,6 +11,8 @@
 
 **Result.** At full size on 8 cores of a shared machine, with 1% of the parts read back, 0 of 2 runs passed before and 3 of 5 do now. The other two have under 3 viewers of the slow node's region out of budget in the second from 27 s, as its streams return. That is not traced on a cluster. The expected failure `TestStreamStaysTimelyWhileARelayIsSlowOnlyUnderLoad` shows the likely cause: a stream returns to a node that is slow only under load.
 
+That remainder, and its expected failure, were later replaced: see [live-22-starved-machine.md](live-22-starved-machine.md).
+
 **Failed attempt.** Slow ticks first counted as an overload, which accepts a busy successor. One run on a starved machine then had 512 elections.
 
 **Cost.** More shows leave their region after an overload, for at least a minute. Streams may move to and from a slow relay every few seconds, because only load shows whether it has recovered.
