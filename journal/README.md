@@ -67,6 +67,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The edge chooses the rendition](edge-adaptation.md) | From the socket's delivery rate, in one response with the audio |
 | [Adaptation over real TCP](adaptation-over-real-tcp.md) | The edge paces slow links and probes with a ramp |
 | [The cost of an edge](edge-cost.md) | Own record framing with Go's cipher, and threads that follow the load |
+| [The cost of a frame](cost-of-a-frame.md) | A replica calls its own relay, and unsubscribed streams are dormant. No option gains an edge over about 3% |
 | [Wake-ups and copies](edge-wake-ups.md) | Fewer of both, and no rendition that nobody watches. `io_uring` gains nothing |
 
 ## Players

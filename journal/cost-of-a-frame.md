@@ -32,7 +32,7 @@ The later figures include other work of the same day, above all huge pages.
 
 \* 9% steal.
 
-**The edge gains 3 to 8%, and misses its target.** The generator gains 7 to 12%, although it now also keeps each viewer's recent events, which is 3 to 4% of a viewer. No run had a violation, and the delays were equal. The fixes for slow viewers, proxies and connection limits cost nothing that a pair shows: 1,081 and 1,080 at `5237dcef`, and 1,066 and 1,081 at `ee31b8a6`.
+**The edge gains 3 to 8%, and misses its target.** The generator gains 7% in pairs, with the day's changes to its hosts, although it now also keeps each viewer's recent events, which is 3 to 4% of a viewer. No run had a violation, and the delays were equal. The fixes for slow viewers, proxies and connection limits cost nothing that a pair shows: 1,081 and 1,080 at `5237dcef`, and 1,066 and 1,081 at `ee31b8a6`.
 
 ## Kept
 
