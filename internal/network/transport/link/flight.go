@@ -36,6 +36,8 @@ type sentDatagram struct {
 	// needsAck is set if the receiver must acknowledge it, and hasFloors if it carries frameFloors.
 	needsAck, hasFloors bool
 	state               datagramState
+	// isCountedLost is set if flight.lostCount includes it.
+	isCountedLost bool
 }
 
 // flight tracks sent datagrams until they are acknowledged or lost, and measures the round trip.
@@ -110,8 +112,8 @@ func (f *flight) resolveBefore(end uint64, sentBefore time.Duration) {
 			if f.unresolved >= end || datagram.sentAt >= sentBefore {
 				break
 			}
-			// A probe may have been too large, which is no sign of congestion.
-			if !datagram.isProbe {
+			// A probe may have been too large, and a heartbeat may have had no acknowledgement to report it. Neither is a sign of congestion.
+			if datagram.isCountedLost = !datagram.isProbe && (datagram.needsAck || f.unresolved < f.acknowledged); datagram.isCountedLost {
 				f.lostCount++
 			}
 			f.resolve(datagram, stateLost)
@@ -159,7 +161,7 @@ func (f *flight) readAck(now time.Duration, frames *wire.Reader) (feedback ratec
 			case stateInFlight:
 				f.resolve(datagram, stateAcknowledged)
 			case stateLost:
-				if !datagram.isProbe {
+				if datagram.isCountedLost {
 					f.lostCount--
 				}
 				datagram.state, f.reordering = stateAcknowledged, min(max(f.reordering, horizon-datagram.sentAt), maxReordering)

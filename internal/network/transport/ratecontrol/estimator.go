@@ -14,6 +14,8 @@ const (
 	lossSamples, historySamples = 8, 32
 	// throughputTime spans two parts of each track. A throughput below severeRatio of that over this time is a new one.
 	throughputTime, severeRatio = 400 * time.Millisecond, 0.7
+	// lossMemory is the age from which a sample's loss does not count. The last samples of an idle link span minutes.
+	lossMemory = 5 * time.Second
 	// maxRandomLoss is the loss ratio that is no sign of congestion without a queue.
 	maxRandomLoss = 0.08
 	// lossPenalty is the queue that a loss ratio of 1 above the random loss is equivalent to.
@@ -139,6 +141,9 @@ func measureExcessLoss(sent, lost, expectedRatio float64) float64 {
 func (e *Estimator) measureLoss() (heavy, queued float64) {
 	var sentTotal, lostTotal, worstLost float64
 	for age := range min(lossSamples, e.sampleCount-1) {
+		if e.getSample(0).ArrivedAt-e.getSample(age).ArrivedAt > lossMemory {
+			break
+		}
 		sent, lost := e.countLoss(age)
 		sentTotal, lostTotal, worstLost = sentTotal+sent, lostTotal+lost, max(worstLost, lost)
 		heavy = max(heavy, measureExcessLoss(sentTotal-worstLost, lostTotal-worstLost-1, maxRandomLoss))
