@@ -17,7 +17,7 @@ The origin's sum may exceed that of its latest entry by only 15 s. A reader that
 
 **A second loss.** Shed video has its headers in parts that expire after 5 minutes. A part that had some of its frames by then dropped them, and the host never sends a frame twice. Such a part now moves its frames to the backlog.
 
-**What real processes showed.** With a backlog of 20 s and every disk full for 7 minutes, the recording had no gap, but two more limits of 5 and 6 minutes remained. The origin had forgotten the parts of the first 2 minutes, so their host got no acknowledgement and waited. And the archive no longer looked for the first minute's parts. Both now add the delay.
+**What real processes showed.** With a backlog of 20 s and every disk full for 7 minutes, the recording had no gap, but two more limits of 5 and 6 minutes remained. The origin had forgotten the parts of the first 2 minutes, so their host got no acknowledgement and waited. And the archive no longer looked for the first minute's parts. Both now add the delay, and a second run had every frame acknowledged, recorded and archived.
 
 **Cost.** An entry has one more field, which earlier releases skip: their range exports lack frames that were over 6 minutes late. A host or gateway can hold its memory, and `Finish` can wait, for 65 minutes instead of 5, also on full disks. An origin of 5237dcef discards such frames after they are sent.
 

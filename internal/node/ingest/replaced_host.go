@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
@@ -16,7 +17,8 @@ type replacedLane struct {
 	isResumed bool
 }
 
-// findReplacementTime returns the capture time of the first entry of a later session than session, or the current time.
+// findReplacementTime returns the capture time of the first live frames of a later session than session, or the current time.
+// The holds before them have that session too, but can cover time from before its start.
 func (s *Service) findReplacementTime(ctx context.Context, channel string, session uint64) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
@@ -25,8 +27,8 @@ func (s *Service) findReplacementTime(ctx context.Context, channel string, sessi
 	for record, err := range s.reader.ScanIndex(ctx, channel, now.Add(-min(now.Sub(media.GetSessionStart(session)), media.BacklogReach)), time.Time{}) {
 		if err != nil {
 			return time.Time{}, fmt.Errorf("find the successor of session %d of channel %s: %w", session, channel, err)
-		} else if record.FindSession() > session {
-			return record.Entry.CaptureTime, nil
+		} else if successor := record.FindSession(); successor > session && !record.Entry.Hold {
+			return slices.MaxFunc([]time.Time{record.Entry.CaptureTime, media.GetSessionStart(successor)}, time.Time.Compare), nil
 		}
 	}
 	return now, nil

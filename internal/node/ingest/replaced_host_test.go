@@ -55,3 +55,24 @@ func TestReplacedPublisherSavesItsBacklog(t *testing.T) {
 		})
 	}
 }
+
+// The next host's session is the first at a new origin, so it has the holds that cover the failover.
+func TestHostThatIsReplacedInAFailoverSavesItsBacklog(t *testing.T) {
+	f := newFixture(t)
+	uplink := emulator.NewLastMile(emulator.Profile{})
+	older := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	f.waitForParts(5)
+	origin := f.getStatus().Origin
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	f.cluster.Stop(origin)
+	time.Sleep(time.Second)
+	writtenBeforeReplacement := older.publisher.Load().Stats().WrittenFrames
+	f.startHost(skipDrain)
+	f.waitUntil(func() bool { status := f.getStatus(); return status.HostConnected && status.State == StateLive })
+	f.waitForParts(3)
+	uplink.SetProfile(emulator.Profile{})
+	require.ErrorIs(t, f.waitForHost(older), client.ErrReplaced)
+	for track, savedCount := range older.publisher.Load().Stats().SavedFrames {
+		require.GreaterOrEqual(t, savedCount, writtenBeforeReplacement[track])
+	}
+}
