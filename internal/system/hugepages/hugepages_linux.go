@@ -38,7 +38,7 @@ func Advise() {
 	_, _ = unix.Getrlimit(unix.RLIMIT_AS, &addressLimit), unix.Sysinfo(&system)
 	if strings.Contains(string(pagePolicy), "[madvise]") && !strings.HasPrefix(string(overcommitPolicy), "2") && addressLimit.Cur == unix.RLIM_INFINITY &&
 		debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		adviseFreeRange(int(min(uint64(system.Totalram)*uint64(system.Unit)/2, maxAdvisedBytes, math.MaxInt/4)))
+		adviseFreeRange(int(min(uint64(system.Totalram)*uint64(system.Unit)/2, maxAdvisedBytes, math.MaxInt/4))) //nolint:unconvert // Totalram has 32 bits on some architectures.
 		debug.FreeOSMemory()
 	}
 }
