@@ -45,6 +45,17 @@ We took 47% and 36%, between the last two. Two machines at 44 and 61% over the r
 
 The worst machine had a lag of 7 ms, and media that waited 0.5 to 1.1 s in its network path. The rule for a node's own queue asked for a queue on the paths from all other sites, idle ones included, and the node kept probing routes. The round trip inside the site, where there is no bottleneck, is the new evidence for that.
 
+## The second rehearsal
+
+With the verdict, on other machines, the run had 28,371 violations against 125,943. Two of its three largest bursts came from one regional machine, whose steal fell to 0 for 2 s about every 12 s and then rose to 50 or 60%.
+
+| Burst | Cause | Change |
+|---|---|---|
+| 4,900 gaps | The score fell to 0 in those 2 s, and 317 streams returned just before the next peak | The steal score takes 5 s to fall, and a relapse holds the node for 10 s or more |
+| 4,100 gaps | It counted as level 0 after those 2 s, and took over 60 origins from another starved node, although it streamed only half of its channels. They moved again 3 s later | 36% of steal makes a node suspect for 10 s in place of 2 s. A node that has given up chunks takes no origins from one that keeps up |
+
+In a replay of both runs' steal, the first change takes relapses within 10 s from 18 to 5, and the avoided time from 7.5 to 9.3%. With the second, 0.3% of the targets are starved within 5 s in place of 0.9%, and 77% of the machines are targets in place of 86%. Neither has run on separate machines.
+
 ## Late timers
 
 Without steal time, only timers show stops. The figures are from 300 seeded machines in the detector's test model, with exponential stops and runs.
@@ -59,8 +70,8 @@ With stops of 400 ms, 2 to 6% of the machines are released early within 30 s. At
 
 | Attempt | Result |
 |---|---|
-| Late from 40 ms, with a fixed allowance of 20% | On real processes at 30% in stops of 30 ms, a peak starved one or two nodes in each run. Stops of 50 ms took 8 s to find |
-| An allowance that follows the machine's own average | It followed the fault too: 18 of 200 machines took over 4 s, against 10. It now follows the average of 3 to 6 s ago |
+| Late from 40 ms, with a fixed allowance of 20% | On real processes at 30% in stops of 30 ms, a peak starved one or two nodes in each run. |
+| An allowance that follows the machine's own average | It followed the fault too: 18 of 200 machines took over 4 s, against 10, and stops of 50 ms took 8 s to find. It now follows the average of 3 to 6 s ago |
 | No limit on a score's growth | Found 0.5 s sooner, but 11% of the peaks starved a quiet machine |
 | Pauses from 300 ms exempt from that limit | Found 0.5 s sooner with stops of 400 ms, but 31 of 600 peaks starved a machine, against 12 or fewer. Undone |
 
@@ -71,7 +82,7 @@ With stops of 400 ms, 2 to 6% of the machines are released early within 30 s. At
 | A replica takes origins from a starved node although it has just lagged itself | With every regional node short of CPU time, origins went to nodes that were not yet found starved. Audio had gaps of up to 5 s in the simulation. Undone |
 | A probe of 0.9 times the earlier use, with a decay | It passed under a quota of 0.83. It now asks for 1.2 |
 | A recovered node keeps the capacity that it had run into | We suspect that it streamed no chunks: returning viewers stalled for 2.2 s in all. They did not once the probe reset that state |
-| Forced handovers as soon as the lag is 50 ms | With the successor 115 ms away, 19 moves gave 39 gaps and lost audio. Announced and between two parts, they gave none |
+| Forced handovers as soon as the lag is 50 ms or the node sheds | With the successor 115 ms away, 19 moves gave 39 gaps and lost audio. Announced and between two parts, they gave none |
 | Real-time busy loops on two cores as a model of steal | The kernel sees them, and moves threads. Neither release had more than a few stalls, so it reproduces nothing |
 
-The `steal` fault stops the whole process, where a hypervisor stops single processors. `background-steal.yaml` first had stops of 20 to 50 ms on average, and up to five times that. With them, one or two nodes were still found starved in a run. The rehearsal then showed that real machines at 30% pause for at most about 60 ms, and the scenario now has means of 10 to 30 ms.
+The `steal` fault stops the whole process, where a hypervisor stops single processors. `background-steal.yaml` first had stops of 20 to 50 ms on average, and up to five times that. With them, one or two nodes were still found starved in a run. The rehearsal then showed that the longest pause of a real machine with 10 to 30% of steal was 12 to 126 ms, and the scenario now has means of 10 to 30 ms.

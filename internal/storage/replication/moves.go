@@ -145,7 +145,7 @@ func (s *stream) reserveRoom() bool {
 	m := s.machine
 	// A node that has just returned from a partition or a pause only looks idle.
 	wasIsolated := !slices.ContainsFunc(s.peers, func(other *peer) bool { return other.staleUntil == 0 || m.now > other.staleUntil+saturationMemory })
-	if m.declinesLeadership() || m.node.Starvation.IsAvoided() || m.isBusy() || m.IsShortOfCPU() || wasIsolated || m.now < m.unsettledUntil {
+	if m.declinesLeadership() || !s.acceptsRelief() || m.isBusy() || m.IsShortOfCPU() || wasIsolated || m.now < m.unsettledUntil {
 		return false
 	} else if m.now < s.handOverUntil {
 		return true

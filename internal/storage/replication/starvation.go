@@ -43,3 +43,10 @@ func (s *stream) selectStarvationMove() ([]*peer, *rate.Limiter) {
 	// Where all machines lose time, a move gains nothing.
 	return slices.DeleteFunc(s.listSuccessors(), func(other *peer) bool { return other.Starvation != starvation.None || other.isBusy() }), limiter
 }
+
+// acceptsRelief is false if this node is or may be starved. It is also false if the origin is starved but still keeps up,
+// while this node has given up chunks.
+func (s *stream) acceptsRelief() bool {
+	m, origin := s.machine, s.findLiveOriginPeer()
+	return !m.node.Starvation.IsAvoided() && (origin == nil || origin.Starvation != starvation.Starved || origin.Lag > overloadLag || m.unstreamedShare == 0)
+}

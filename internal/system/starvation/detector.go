@@ -43,13 +43,15 @@ const (
 	// stealAllowance is a share of the machine's time. That is a mean over all processors and varies little, so it has stealWeight.
 	// Steal falls with the load, so a starved node is held, and another is Suspected, from suspectedSteal.
 	stealAllowance, suspectedSteal, stealWeight = 0.47, 0.36, 2
+	// Its score falls by at most maxStealDecay a second, since a busy hypervisor has seconds without steal.
+	maxStealDecay = 0.14
 	// A Sample.SiteDelay from maxSiteDelay adds queueRate a second to its score, and any other subtracts that.
 	maxSiteDelay, queueRate = 100 * time.Millisecond, 0.25
-	// Only load shows such a queue, so each relapse by one holds the node twice as long.
-	minQueueHold, maxQueueHold = 10 * time.Second, time.Minute
+	// Only load shows such a queue, and steal can be periodic, so each relapse by either holds the node twice as long.
+	minRelapseHold, maxRelapseHold = 10 * time.Second, time.Minute
 	// A node is Suspected while suspectedShare of its timers have been late over about lateShareTime.
 	suspectedShare, lateShareTime = 0.22, 10 * time.Second
-	// It stays so for suspicionTime after any sign, and for probationTime after it has recovered, while its own work returns.
+	// It stays so for suspicionTime after any sign, and for probationTime after suspectedSteal or its recovery.
 	suspicionTime, probationTime = 2 * time.Second, 10 * time.Second
 	// A process that uses maxUtilization of its cores delays its timers itself.
 	maxUtilization, utilizationTime = 0.7, 500 * time.Millisecond
@@ -80,9 +82,9 @@ type Detector struct {
 	// stealShare and cores are those of the last sample.
 	stealShare, cores float64
 	suspectedUntil    time.Duration
-	// queueHold is the least time from starvedAt to a probe.
-	queueHold time.Duration
-	lateShare float64
+	// relapseHold is the least time from the level Starved to a probe.
+	relapseHold time.Duration
+	lateShare   float64
 	// nextUsualShare is lateShare as of usualAt, and usualShare its previous value.
 	usualShare, nextUsualShare float64
 	usualAt                    time.Duration
@@ -136,7 +138,7 @@ func (d *Detector) scoreMachine(sample Sample, elapsed time.Duration) {
 		queueExcess = queueRate
 	}
 	d.stealShare, d.cores = sample.StealShare, sample.Cores
-	d.stealScore.add(stealWeight*(sample.StealShare-allowance), elapsed, d.level.IsAvoided())
+	d.stealScore.add(max(stealWeight*(sample.StealShare-allowance), -maxStealDecay), elapsed, d.level.IsAvoided())
 	d.queueScore.add(queueExcess, elapsed, d.level.IsAvoided())
 }
 
@@ -153,10 +155,12 @@ func (d *Detector) updateLevel(now time.Duration) {
 	case value >= starvedScore && !d.level.IsAvoided():
 		d.startStarvation(now)
 	case value >= starvedScore, value >= starvedScore/2 && d.level == Starved:
-		d.level = Starved
+		d.level, d.probeAt = Starved, max(d.probeAt, now+d.relapseHold)
 	case d.level.IsAvoided():
 		d.level = Recovering
-	case value >= starvedScore/2 || d.lateShare >= suspectedShare || d.stealShare >= suspectedSteal:
+	case d.stealShare >= suspectedSteal:
+		d.level, d.suspectedUntil = Suspected, now+probationTime
+	case value >= starvedScore/2 || d.lateShare >= suspectedShare:
 		d.level, d.suspectedUntil = Suspected, max(d.suspectedUntil, now+suspicionTime)
 	case now < d.suspectedUntil:
 		d.level = Suspected
@@ -167,11 +171,11 @@ func (d *Detector) updateLevel(now time.Duration) {
 
 func (d *Detector) startStarvation(now time.Duration) {
 	if d.recoveredAt == 0 || now > d.recoveredAt+relapseTime {
-		d.demandedCores, d.queueHold = 0, 0
-	} else if d.queueScore.value >= starvedScore {
-		d.queueHold = min(max(2*d.queueHold, minQueueHold), maxQueueHold)
+		d.demandedCores, d.relapseHold = 0, 0
+	} else if max(d.queueScore.value, d.stealScore.value) >= starvedScore {
+		d.relapseHold = min(max(2*d.relapseHold, minRelapseHold), maxRelapseHold)
 	}
-	d.level, d.starvedAt, d.probeAt, d.demandedCores = Starved, now, now+d.queueHold, max(d.demandedCores, d.usualCores)
+	d.level, d.starvedAt, d.probeAt, d.demandedCores = Starved, now, now+d.relapseHold, max(d.demandedCores, d.usualCores)
 }
 
 // StartProbe reports whether a probe is due. The process must then try to use cores for

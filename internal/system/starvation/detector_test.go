@@ -83,7 +83,7 @@ func TestStarvedMachineIsFoundHeldAndReleased(t *testing.T) {
 				if onsets := p.run(30*time.Second, fault); onsets[None]+onsets[Suspected] > 0 {
 					relapseCount++
 				}
-				p.run(5*time.Second, quiet)
+				p.run(5*time.Second+SampleInterval, quiet)
 				require.False(t, p.GetLevel().IsAvoided(), "seed %d", seed)
 			}
 			// Random stops leave some seconds nearly free.
@@ -156,19 +156,29 @@ func TestMachineWhoseStealHoversIsHeldUntilItIsUsual(t *testing.T) {
 		require.True(t, p.GetLevel().IsAvoided(), "at %v", hovering.stealShare)
 	}
 	hovering.stealShare = 0.25
-	p.run(5*time.Second, hovering)
+	p.run(6*time.Second, hovering)
 	require.False(t, p.GetLevel().IsAvoided())
+}
+
+func TestSecondsWithoutStealNeitherReleaseAMachineNorMakeItATarget(t *testing.T) {
+	for stealShare, expected := range map[float64]Level{0.4: Suspected, 0.6: Recovering} {
+		p, busy := newProcess(1), quiet
+		busy.stealShare = stealShare
+		p.run(10*time.Second, busy)
+		p.run(4*time.Second, quiet)
+		require.Equal(t, expected, p.GetLevel())
+	}
 }
 
 func TestNodeWhoseNetworkPathQueuesOnlyUnderLoadIsHeldLongerEachTime(t *testing.T) {
 	p, queued := newProcess(1), quiet
 	queued.siteDelay = 500 * time.Millisecond
-	for _, expected := range []time.Duration{3 * time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second, time.Minute, time.Minute} {
+	for _, expected := range []time.Duration{time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second, time.Minute, time.Minute} {
 		require.Contains(t, p.run(2*time.Second, queued), Starved)
 		start := p.now
 		for p.GetLevel().IsAvoided() {
 			p.run(SampleInterval, quiet)
 		}
-		require.InDelta(t, expected.Seconds(), (p.now - start).Seconds(), 1)
+		require.InDelta(t, expected.Seconds()+1, (p.now - start).Seconds(), 1)
 	}
 }
