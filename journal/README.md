@@ -33,6 +33,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Replication under overload](replica-load.md) | One copy of the audio crosses a cap, and repair yields to live media |
 | [Recovery from overload](overload-recovery.md) | Hosts send their backlog against credit, and moves need room. Origin starts after a partition fall from 22 to 2 for a channel |
 | [Measuring overload](overload-measurement.md) | Lag is the age of the oldest live work. Without steal, the longest silence of `regional-degradation` falls from 63 s to 1 s, and it still misses its delay limits |
+| [Sharding a regional node](replica-shards.md) | One replication machine takes concurrent calls for different streams. Its CPU time fell by 15%, where the aim was half |
 | [Priority on the disk](disk-priority.md) | The disk queue has the order of the links |
 | [The part log's CPU](part-log.md) | Commits that are 5 and 10 ms apart save about 8% of regional CPU |
 | [Memory of a regional node](regional-memory.md) | The collector's headroom follows the memory that it scans |
