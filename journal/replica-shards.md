@@ -48,7 +48,7 @@ At 900 channels its regional tier took 6.5 cores against 5.7, in one run each.
 
 ### What stands in the way
 
-The cost of a channel does not grow with the cores: the node took 1.24 cores for 400 channels on 2, and 4.33 for 1,400 on 8, which is 3.1 ms each.
+A channel cost the node 3.1 ms a second on 2 cores. On 8 it cost 4.2 ms with the same build, 558f5029, in a first run that spent 7% on clearing new memory, and 3.1 ms with a later build on memory that had been used before.
 No serial section is full on average. At 1,300 channels, the four shards' goroutines took 0.63 cores together, the dispatchers 0.41, the three logs 0.34, the links' senders 0.18 and the socket's reader 0.10. Hosts' goroutines ran further actions.
 
 But a node on 2 cores streams until about 75% of them are busy, and one on 8 gives up at about 65%. We did not identify the trigger on a quiet machine. The run that logged it had 29% steal: the busiest shard went from about 50% to 100% and the lag to 250 ms, at 65% of the cores.
@@ -70,7 +70,7 @@ The aim was half. `BenchmarkSave` has 2,000 channels without chunks. Old and new
 
 That is 15% less, with the cost of three shards included. The last two changes were not measured apart in this way. Run after run on the busy machine, the first of them took 29% off `storage/replication` relative to the unchanged store.
 
-What is left is flat. The largest items are the message codec (20%) and the lookup of the stream (7%). A part takes eight messages and four writes on the three nodes, and nearly each finds its stream out of the cache.
+What is left is flat. The largest items are the message codec (18%) and the lookup of the stream (7%). A part takes eight messages and four writes on the three nodes, and nearly each finds its stream out of the cache.
 Half would need fewer messages, such as one acknowledgement and one mark for a whole row, and so a negotiated protocol. The two packages are 11% of the origin's profile, so that would gain about 5%.
 
 ## Idle channels
