@@ -14,6 +14,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The host's uplink](host-uplink.md) | Separate connections do not keep audio timely, so the publisher limits its own video |
 | [SRT and WHIP](srt-and-whip.md) | One source interface. SRT needs a latency of 300 ms to lose nothing at 5% loss |
 | [CPU cost of ingest](ingest-cpu.md) | Batching saves about 3%, and reusing buffers 8% of memory |
+| [The cost of a host's wake-ups](ingest-wake-ups.md) | One wake-up handles a host's frames, notices, tick and replies, which saves 7 to 16%. Reading all hosts in rounds does not pay |
 | [Show state, events and webhooks](show-records.md) | An event over the rate is refused, not queued |
 | [Event sequence numbers](event-sequence.md) | Players order and recover events by number |
 | [Streaming from the origin](streaming-at-the-origin.md) | Each frame leaves as a chunk, and a short log saves it before its part exists |
