@@ -14,6 +14,8 @@
 
 **Wrong guess.** The first test on real processes stepped the clocks of the other nodes while the replicas were down, and passed without the fix: only a majority of the regional nodes moves cluster time.
 
+**The first version was incomplete,** as its tester, a model, found with a partition of 335 s. The replicas' ordinary offers reached the new origin before its own fetch had ended, and a log that continues discarded them as too old. 3 of 4 channels lost 1 to 6 frames. An offer now waits for the fetch (`TestOriginSettlesNoOfferedFrameBeforeItsOutageRestore`).
+
 **Cost.** A show on a channel that was idle for 5 minutes starts one round trip between two replicas later. After such an outage with a restart, a watched show ends, and its host starts the next. If the second replica does not answer within the timeout of a call, the origin continues without its chunks.
 
 **Tests.** `TestShownFramesAreRecordedWhenAHostFollowsALongOutage` fails with the fetch switched off. `TestRestoredFrameIsSavedWhenAHostContinuesAfterALongOutage` was the expected failure. It gave the frame to a cutter that had already continued, which the origin no longer does, so it now calls `RestoreAfterOutage`, and also checks the entry's time. The chunk logs of `release-5237dcef.zip` take the same path.

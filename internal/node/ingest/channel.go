@@ -163,11 +163,8 @@ func (c *channel) authorizeSession(ctx context.Context, host *connection, start 
 	isNew := current != nil && start.Session != current.cutter.Session()
 	c.mutex.Unlock()
 	if current != nil {
-		select {
-		case <-current.recordRefreshed:
-		case <-current.closed:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := current.waitForRecord(ctx); err != nil {
+			return err
 		}
 	}
 	if isNew {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -202,6 +203,17 @@ func (s *show) acknowledge(acknowledgement publish.Acknowledgement) {
 func (s *show) handleSaved(notice media.SaveNotice) {
 	s.cutter.HandleSaved(notice)
 	s.echoFinish()
+}
+
+// waitForRecord returns nil once s.recordRefreshed or s.closed is closed. The caller must not hold channel.mutex.
+func (s *show) waitForRecord(ctx context.Context) error {
+	select {
+	case <-s.recordRefreshed:
+	case <-s.closed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
 }
 
 func (s *show) isRecordRefreshed() bool {

@@ -129,7 +129,18 @@ func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFra
 	if request.StartsOrigin && s.hasReportedEnd(request.Channel, s.findStateWithoutOrigin(request.Channel, s.replicas.GetLogStatus(request.Channel))) {
 		s.startOriginForFrames(ctx, request.Channel)
 	}
+	// Until the origin has restored the frames from before a long outage, it would discard them as too old.
+	var current *show
+	if s.withShow(request.Channel, func(show *show) { current = show }) {
+		if err := current.waitForRecord(ctx); err != nil {
+			return reply, err
+		}
+	}
 	isOrigin := s.withShow(request.Channel, func(show *show) {
+		if !show.isRecordRefreshed() {
+			err = fmt.Errorf("the origin of channel %s is starting", request.Channel)
+			return
+		}
 		if request.StartsOrigin && len(frames.Runs) > 0 {
 			show.adoptEndedSession(frames.Runs[0].Session)
 		}
