@@ -115,6 +115,7 @@ Each entry records a design decision: the problem, the options with their number
 | [The load generator](load-generator.md) | Schedules are functions of the seed, so shards need no communication |
 | [The cluster simulation](cluster-simulation.md) | The decision packages run together in virtual time |
 | [1,000 processes on one machine](wake-ups.md) | The number of threads follows the load |
+| [The cost of idle nodes and of links](idle-cost.md) | Idle links pinged for ever, and took old heartbeats for loss. The cost of a busy link is mostly the kernel and the cipher |
 | [Separate machines](scale.md) | How 1.5 million viewers were fitted on them |
 | [Separate machines with streaming](scale-with-streaming.md) | The questions for small clusters, and their answers |
 | [Where the time goes](where-the-time-goes.md) | At full size, the median delay is 1.7 times its limit, and the tail is a few starved machines |

@@ -10,6 +10,6 @@
 
 **Cost.** None measured.
 
-**Test.** `TestPastOfAnIdleLinkDoesNotLimitItsFirstChannel`, which fails without the fix.
+**Test.** `TestPastOfAnIdleLinkDoesNotLimitItsFirstChannel`, which fails without the fix. The runs of 999 nodes after the fix were [spoiled by the hypervisor](../idle-cost.md#thousand-nodes).
 
 **Wrong guess.** We first blamed the emulator's deliveries every 50 ms. In 3,200 simulated cold joins with those, and with stalls of up to 200 ms, no link shed.
