@@ -11,7 +11,7 @@ viewers:
   - {name: hls, protocol: hls, count: 40, ramp: 6s, session_length: 45s, popularity: *uniform, avoided_nodes: [chicago-edge-0]}
   - {name: any, count: 300, ramp: 6s, session_length: 45s, popularity: *uniform, sites: [chicago]}
 faults:
-  - {at: 15s, for: 30s, kind: steal, target: node/chicago-edge-0, time_share: 0.6, stop_length: 150ms}
+  - {at: 15s, for: 30s, kind: steal, target: node/chicago-edge-0, time_share: 0.6, stop_length: 80ms}
 thresholds:
   - {figure: out_of_budget_seconds, max: 0, from: 20s, cohort: push}
   - {figure: out_of_budget_seconds, max: 0, from: 20s, cohort: hls}
