@@ -14,8 +14,8 @@
 // # Saving
 //
 // A frame has one content whoever stores it, so chunks need no agreement. The origin and its followers append
-// each chunk to their chunk logs at the same time, and tell each other once it is flushed. A replica announces
-// a chunk that it and a peer have flushed. A follower flushes no chunk of an epoch that it has fenced.
+// each chunk to their chunk logs at the same time, and tell a peer whose hub needs it once it is flushed. A replica
+// announces a chunk that it and a peer have flushed. A follower flushes no chunk of an epoch that it has fenced.
 //
 // Each replica keeps a logged chunk until a saved part has its frames. If none does in time, as after the loss
 // of the origin together with the host, the chunk is overdue: the caller then gives its frames to an

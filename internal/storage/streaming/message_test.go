@@ -111,6 +111,26 @@ func TestOriginSendsNoChunkWithoutALease(t *testing.T) {
 	require.Empty(t, env.sent)
 }
 
+func TestFollowerReportsAFlushUnlessTheOriginsLeaseLacksTheTrack(t *testing.T) {
+	audio, video := media.TrackSet(0).With(media.TrackAudio), media.TrackSet(0).With(media.TrackVideo0)
+	for name, test := range map[string]struct {
+		leases      []media.TrackSet
+		noticeCount int
+	}{"no lease yet": {nil, 1}, "the track": {[]media.TrackSet{audio}, 1}, "another track": {[]media.TrackSet{video}, 0}, "a new demand": {[]media.TrackSet{0, audio}, 1}} {
+		t.Run(name, func(t *testing.T) {
+			follower, env := newTestMachine()
+			chunk := media.SourceChunk{Chunk: media.Chunk{Channel: "show", Track: media.TrackAudio, FrameCount: 1, Timescale: 1}, Times: make([]media.SourceTimes, 1)}
+			require.NoError(t, follower.Receive("peer", chunkHeader, chunk.Encode()))
+			for _, tracks := range test.leases {
+				follower.receiveLease("peer", replication.StreamID{Channel: "show"}, tracks, true)
+			}
+			follower.OnFlushed(1)
+			follower.Flush()
+			require.Len(t, env.sent, test.noticeCount)
+		})
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	chunk := &media.SourceChunk{Chunk: media.Chunk{Track: media.TrackAudio, FrameCount: 1, Timescale: 1, Payload: []byte{1}}, Times: make([]media.SourceTimes, 1)}
 	f.Add(chunkHeader, chunk.Encode())
