@@ -38,6 +38,7 @@ Each entry records a design decision: the problem, the options with their number
 | [Priority on the disk](disk-priority.md) | The disk queue has the order of the links |
 | [The part log's CPU](part-log.md) | Commits that are 5 and 10 ms apart save about 8% of regional CPU |
 | [Memory of a regional node](regional-memory.md) | The collector's headroom follows the memory that it scans |
+| [The cost of saving and streaming](saving-and-streaming-cost.md) | Huge pages, fewer commits and state by value save about 15%. Memory is the window |
 | [Clocks and retention](clocks-and-retention.md) | Each region has one vote on cluster time |
 | [Bulk repair](bulk-repair.md) | Ranges from all peers, paced by their effect on live media. Full payload missed the target |
 | [Replay and the archive](replay-and-archive.md) | A fold over the log gives shows and segments, in MPEG-TS because ffmpeg 5.1 cannot seek in fMP4 |
