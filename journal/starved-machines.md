@@ -86,3 +86,27 @@ With stops of 400 ms, 2 to 6% of the machines are released early within 30 s. At
 | Real-time busy loops on two cores as a model of steal | The kernel sees them, and moves threads. Neither release had more than a few stalls, so it reproduces nothing |
 
 The `steal` fault stops the whole process, where a hypervisor stops single processors. `background-steal.yaml` first had stops of 20 to 50 ms on average, and up to five times that. With them, one or two nodes were still found starved in a run. The rehearsal then showed that the longest pause of a real machine with 10 to 30% of steal was 12 to 126 ms, and the scenario now has means of 10 to 30 ms.
+
+## Results
+
+On five cores of a shared virtual machine, with 1 to 5% of real steal. The figure is viewer-seconds out of budget from 5 s after the fault's start, for viewers on other machines. Each number is one run, and the runs did not alternate. The last column mixes builds, as it says.
+
+| Fault | 5237dcef | ee31b8a6 | With the verdict |
+|---|--:|--:|---|
+| `starved-regional`: random stops of 150 ms | 21.4, and 6 gaps | 56.6, and 50 gaps | Final build: 0; 8.2 and 2 gaps. Earlier builds: 2.2; 0.4 and 2 gaps |
+| `starved-edge`: random stops of 80 ms | 12.0 | 11.8 | Final build: 0.2. Earlier: 0 |
+| An edge, stops of 150 ms | 16.0 | 0; 0.6 | Earlier: 0; 0.2; 0 |
+| An edge, stops of 400 ms, or a quota of 40% | | | Earlier: 0; 0 |
+| A regional node, stops of 50, 80 and 400 ms | | | Earlier: 0; 0; 3.2 and 7 gaps |
+| A regional node, regular stops of 300 ms | | | Earlier: 0.2 |
+| A regional node, stops of 20 ms and a simulated steal time of 60%, with the successor 31 or 115 ms away | | | Earlier: 0; 0.2 |
+| A regional node, a quota of 40% | | | Earlier: 0, but 1 gap, and 0.6 s of audio lost in all |
+| `background-steal` | | | Earlier: no origin, route or viewer moved in 2 of 2 runs |
+
+No run with stops in this table lost audio. Single samples of 0.2 s also occur before the fault, so the scenarios' limit of 0 fails by noise on this machine. `slow-regional` passed at a tenth of its payload, with 11.8 s of audio lost in all. `slow-edge` met its thresholds there, but 11 redirects took 1.1 to 1.4 s ([K36](bugs/k36-late-redirects.md)).
+
+## What stands in the way
+
+- **The 5 s are tight for random stops.** In the run with 8.2, the verdict took about 4 s, and the announcement and the handovers 2.3 s more. A faster verdict starves machines at their usual peaks, as the attempts above show. Steal time has no such noise.
+- **Origins return after a minute, not 5 s.** A return is an unannounced pause for viewers and gains only a shorter path, and the machines of the rehearsals relapsed often.
+- **A quota stops a node harder than steal.** Its queue passes what players can wait for before the first origin has moved.
