@@ -119,7 +119,9 @@ Each entry records a design decision: the problem, the options with their number
 | [The cost of idle nodes and of links](idle-cost.md) | Idle links pinged for ever, and took old heartbeats for loss. The cost of a busy link is mostly the kernel and the cipher |
 | [Separate machines](scale.md) | How 1.5 million viewers were fitted on them |
 | [Separate machines with streaming](scale-with-streaming.md) | The questions for small clusters, and their answers |
-| [Where the time goes](where-the-time-goes.md) | At full size, the median delay is 1.7 times its limit, and the tail is a few starved machines |
+| [Separate machines with starved ones](scale-with-starved-machines.md) | Real steal leaves a node's lag low. Moving work on a verdict cut a rehearsal's violations to a quarter, on other machines |
+| [The speed targets](speed-targets.md) | Each target beside the last release, and what stands in its way |
+| [Where the time goes](where-the-time-goes.md) | At full size, the median delay is 1.55 times its limit, and the tail is a few starved machines |
 | [Browser tests on slow machines](browser-tests-on-slow-machines.md) | They waited for the disk as much as for the CPU |
 | [Chance failures](chance-failures.md) | One product race, and tests that did not wait or that measured the machine |
 | [The baseline](baseline.md), [full-size runs with streaming](full-size-runs-with-streaming.md), [early scenario runs](scenario-runs.md), [changed tests](changed-tests.md) | Records of runs and reviews |

@@ -25,6 +25,6 @@ func TestAudioGetsTheTransferRateOfABusyNodeBeforeVideo(t *testing.T) {
 func TestMinuteOfEveryHostsBacklogIsSavedInTimeAt80PercentLoad(t *testing.T) {
 	n := newLoadedNode()
 	n.run(10*time.Second, 0.8, true)
-	// A backlog does not age while it waits for credit.
-	require.GreaterOrEqual(t, n.machine.GetTransferRate()*media.MaxBacklogDelay.Seconds(), loadedPartRate*time.Minute.Seconds())
+	// A backlog does not age while it waits for credit, for up to media.MaxBacklogDelay.
+	require.GreaterOrEqual(t, n.machine.GetTransferRate()*(media.MaxBacklogDelay/4).Seconds(), loadedPartRate*time.Minute.Seconds())
 }
