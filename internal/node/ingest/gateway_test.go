@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,7 +81,11 @@ func (g *testGateway) connectEncoder() (*rtmp.Client, *net.TCPConn) {
 
 // publishClip connects an encoder that sends 600 ms of renditionCount renditions at once, and disconnects.
 func (g *testGateway) publishClip(renditionCount int) {
-	const clipDuration = 600 * time.Millisecond
+	g.publishWhile(renditionCount, func(frameTime time.Duration) bool { return frameTime < 600*time.Millisecond })
+}
+
+// publishWhile connects an encoder that sends renditionCount renditions until waitForFrame returns false, and disconnects.
+func (g *testGateway) publishWhile(renditionCount int, waitForFrame func(frameTime time.Duration) bool) {
 	encoder, encoderSide := g.connectEncoder()
 	source, err := synthetic.NewSource(synthetic.Options{Channel: testChannel, VideoBitrates: []int{300_000, 100_000}[:renditionCount], AudioBitrate: 64000})
 	require.NoError(g, err)
@@ -93,7 +98,7 @@ func (g *testGateway) publishClip(renditionCount int) {
 	for _, config := range source.Configs() {
 		writePacket(config.Track, rtmp.Packet{IsConfig: true, Data: config.Data})
 	}
-	for source.NextTime() < clipDuration {
+	for waitForFrame(source.NextTime()) {
 		frame := source.Next()
 		writePacket(frame.Track, rtmp.Packet{Keyframe: frame.Keyframe, Timestamp: uint32(frame.Time.Milliseconds()), Data: frame.Data})
 		g.writtenCounts[frame.Track]++
@@ -129,14 +134,41 @@ func (g *testGateway) listSavedTracks() (tracks []media.TrackSet) {
 	return tracks
 }
 
+// logObserver receives each line of a logger.
+type logObserver func(line string)
+
+func (observe logObserver) Write(line []byte) (int, error) {
+	observe(string(line))
+	return len(line), nil
+}
+
 func TestGatewayKeepsItsBacklogWhenTheEncoderRestarts(t *testing.T) {
 	g := newFixture(t).newGateway()
 	g.isOffline.Store(true)
-	// The gateway has four sessions at most, so the fifth encoder continues the fourth's.
-	for _, renditionCount := range []int{2, 1, 1, 2, 1} {
+	var onlineTime atomic.Pointer[time.Time]
+	g.relay.Logger = slog.New(slog.NewTextHandler(logObserver(func(line string) {
+		if strings.Contains(line, "the next connection continues the backlog") {
+			onlineTime.Store(new(time.Now()))
+			g.isOffline.Store(false)
+		}
+	}), nil))
+	for _, renditionCount := range []int{2, 1, 1, 2} {
 		g.publishClip(renditionCount)
 	}
-	g.isOffline.Store(false)
+	// The gateway has four sessions at most, so the fifth encoder continues the fourth's. Only live media changes
+	// the tracks of the entries, so this encoder publishes until the gateway has reconnected, after a random delay.
+	startTime, nextCheck := time.Now(), time.Duration(0)
+	g.publishWhile(1, func(frameTime time.Duration) bool {
+		require.Less(t, frameTime, testTimeout, "the last encoder is not on air")
+		time.Sleep(time.Until(startTime.Add(frameTime)))
+		if frameTime < nextCheck || g.savedCounts[media.TrackAudio].Load() == 0 {
+			return true
+		}
+		nextCheck = time.Since(startTime) + 500*time.Millisecond
+		return !slices.ContainsFunc(g.readEntries(), func(entry media.IndexEntry) bool {
+			return !entry.Hold && entry.CaptureTime.After(*onlineTime.Load())
+		})
+	})
 	g.requireAllFramesSaved()
 	one := media.TrackSet(0).With(media.TrackAudio).With(media.TrackVideo0)
 	two := one.With(media.VideoTrack(1))
