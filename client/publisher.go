@@ -157,6 +157,8 @@ type Publisher struct {
 	isFinishEchoed bool
 	// replacement is the refusal with which p stops once its backlog is empty, or nil.
 	replacement error
+	// successor is the argument of YieldTo, or nil.
+	successor *Publisher
 	// flushRequest is set during a Flush. emptied, unless it is nil, is closed when the backlog is empty.
 	flushRequest *publish.Finish
 	emptied      chan struct{}

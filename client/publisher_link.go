@@ -45,6 +45,8 @@ type linkState struct {
 	sendInterval time.Duration
 	// isPingDue is true while the periodic ping waits for a flush with video.
 	isPingDue bool
+	// isYielding is true while the video lane waits for that of Publisher.successor.
+	isYielding bool
 
 	roundTrip, minRoundTrip          time.Duration
 	pingedAt, videoPingedAt, heardAt time.Time
@@ -196,11 +198,14 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 		if lane == publish.LaneVideo && len(buffer) > 0 {
 			link.window.observeWrite(len(buffer), writeDuration)
 		}
+		var yieldEnd <-chan time.Time
 		connection := link.connection
 		buffer = append(buffer[:0], connection.queues[lane]...)
 		connection.queues[lane] = connection.queues[lane][:0]
 		if link == p.active && !p.isIdle {
-			buffer = p.appendMedia(buffer, link, lane)
+			if buffer = p.appendMedia(buffer, link, lane); lane == publish.LaneVideo && link.isYielding {
+				yieldEnd = time.After(yieldInterval)
+			}
 		}
 		p.mutex.Unlock()
 		if len(buffer) > 0 {
@@ -213,6 +218,7 @@ func (p *Publisher) writeLane(ctx context.Context, link *nodeLink, lane publish.
 		}
 		select {
 		case <-connection.wakeup[lane]:
+		case <-yieldEnd:
 		case <-ctx.Done():
 			return nil
 		}
@@ -241,7 +247,12 @@ func (p *Publisher) appendMedia(buffer []byte, link *nodeLink, lane publish.Lane
 		link.window.startDrain(link.awaitingSince.Sub(p.startTime))
 	}
 	window, initialSize := &link.window, len(buffer)
-	buffer = link.sender.appendVideoLane(buffer, &p.backlog, now, min(window.batchSize, window.size/4, window.countAvailable(now)))
+	limit := min(window.batchSize, window.size/4, window.countAvailable(now))
+	if link.isYielding = p.successor != nil && p.successor.hasWaitingVideo(); !link.isYielding {
+		buffer = link.sender.appendVideoLane(buffer, &p.backlog, now, limit)
+	} else if len(buffer) < limit {
+		buffer = link.sender.appendBacklogAudio(buffer, &p.backlog)
+	}
 	if byteCount := link.sender.planCreditRequest(&p.backlog); byteCount > 0 {
 		link.enqueue(publish.LaneControl, publish.CreditRequest{Bytes: byteCount})
 	}

@@ -42,8 +42,8 @@ type publisherLease struct {
 type publisherTable struct {
 	mutex  sync.Mutex // guards the fields below
 	leases map[streamID]*publisherLease
-	// drainingCounts has the number of publishers of each stream that outlive their lease.
-	drainingCounts map[streamID]int
+	// draining has the publishers of each stream that outlive their lease.
+	draining map[streamID][]*client.Publisher
 	// learnedURLs are replicas that closed publishers knew, the most recent first.
 	learnedURLs []string
 }
@@ -68,7 +68,7 @@ func (t *publisherTable) takeLease(ctx context.Context, id streamID, replacesCon
 	lease := &publisherLease{id: id, handover: make(chan *client.Publisher, 1)}
 	lease.ctx, lease.replace = context.WithCancelCause(ctx)
 	if t.leases == nil {
-		t.leases, t.drainingCounts = map[streamID]*publisherLease{}, map[streamID]int{}
+		t.leases, t.draining = map[streamID]*publisherLease{}, map[streamID][]*client.Publisher{}
 	}
 	t.leases[id] = lease
 	t.mutex.Unlock()
@@ -83,6 +83,9 @@ func (t *publisherTable) setPublisher(lease *publisherLease, publisher *client.P
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	lease.publisher = publisher
+	for _, older := range t.draining[lease.id] {
+		older.YieldTo(publisher)
+	}
 }
 
 // releaseLease waits until the backlog is saved or has expired, unless the next connection takes it or ctx ends.
@@ -106,9 +109,9 @@ func (t *publisherTable) releaseLease(ctx context.Context, lease *publisherLease
 		t.learnedURLs = joinURLs(publisher.ListReplicaURLs(), t.learnedURLs)
 	}
 	hasBacklog := hasSuccessor && errors.Is(err, context.Canceled)
-	isContinued := hasBacklog && t.drainingCounts[lease.id] >= maxDrainingPublishers && !publisher.Stats().IsReplaced
+	isContinued := hasBacklog && len(t.draining[lease.id]) >= maxDrainingPublishers && !publisher.Stats().IsReplaced
 	if hasBacklog && !isContinued {
-		t.drainingCounts[lease.id]++
+		t.draining[lease.id] = append(t.draining[lease.id], publisher)
 	}
 	t.mutex.Unlock()
 	if isContinued {
@@ -123,8 +126,9 @@ func (t *publisherTable) releaseLease(ctx context.Context, lease *publisherLease
 	} else if hasBacklog {
 		err = flushPublisher(ctx, publisher)
 		t.mutex.Lock()
-		if t.drainingCounts[lease.id]--; t.drainingCounts[lease.id] == 0 {
-			delete(t.drainingCounts, lease.id)
+		t.draining[lease.id] = slices.DeleteFunc(t.draining[lease.id], func(other *client.Publisher) bool { return other == publisher })
+		if len(t.draining[lease.id]) == 0 {
+			delete(t.draining, lease.id)
 		}
 		t.mutex.Unlock()
 	}
