@@ -44,7 +44,7 @@ const (
 type health uint8
 
 const (
-	// healthFailed is a peer that is not heard, or that hears no regional node itself.
+	// healthFailed is a peer that is not heard, that hears no regional node itself, or that is beyond maxSiteRTT.
 	healthFailed health = iota
 	// healthUnknown is a peer that is being dialed or has just become quiet.
 	healthUnknown
@@ -211,7 +211,7 @@ func (p *peer) evaluateHealth(now time.Time) {
 	// Heartbeats become frequent one round trip after the watch begins.
 	quietFor := min(now.Sub(next.LastHeard), now.Sub(next.watchedAt)-next.RTT)
 	switch {
-	case next.Silent, next.isIsolated, next.Alive && quietFor > quietTimeout:
+	case next.Silent, next.isIsolated, next.Alive && quietFor > quietTimeout, next.RTT > maxSiteRTT && p.isInSite():
 		next.health = healthFailed
 	case !next.Alive, quietFor > quietTimeout/2:
 		next.health = healthUnknown

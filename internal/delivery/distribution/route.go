@@ -267,6 +267,9 @@ func (r *route) findHealthiest(minHealth health) (best *candidate) {
 // findFailoverTarget returns the candidate that must replace the primary without a probe, or nil.
 func (r *route) findFailoverTarget() (target *candidate, reason string) {
 	s, primary := r.stream, r.primary.peer.verdict.Load()
+	if r.isBlockedInSite() {
+		return r.findSitePathBypass(), "failure"
+	}
 	if primary.health == healthFailed {
 		// When a shared link is capped, every peer behind it is backlogged and
 		// some seem silent. A move would add a second copy while the queue drains.
