@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -21,12 +19,6 @@ func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne(t *testing.T) {
 	api, channel := newAPIClient(t, running), createChannel(t, running, "show", "east")
 	first := startHost(t, running, channel, endShowOnStop)
 	var isOffline atomic.Bool
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if isOffline.Load() {
-			return nil, errors.New("the viewer has no network")
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
 	var viewers []*client.Viewer
 	var runs sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
@@ -35,7 +27,7 @@ func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne(t *testing.T) {
 	for _, protocol := range []client.Protocol{client.ProtocolPush, client.ProtocolHLS} {
 		var hasPlayed atomic.Bool
 		viewer, err := client.NewViewer(client.ViewerOptions{
-			EdgeURLs: []string{running.InSite("west-1")[0].HTTPURL}, Channel: "show", Protocol: protocol, Dial: dial,
+			EdgeURLs: []string{running.InSite("west-1")[0].HTTPURL}, Channel: "show", Protocol: protocol, Dial: newSwitchedDialer(&isOffline),
 			Trace: client.ViewerTrace{
 				OnPlayed: func(client.ViewerPlayed) { hasPlayed.Store(true) },
 				OnTimedEvent: func(event client.TimedEvent) {

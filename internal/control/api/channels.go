@@ -197,16 +197,19 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 			return httpjson.Errorf(http.StatusConflict, "channel %q already exists", request.ID)
 		}
 		replicaSet := cluster.ReplicaSet{Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC()}
+		var endedAt time.Time
 		if channel.Deleted {
 			if channel.LastDeletion == nil {
 				s.recordDeletion(channel) // The tombstone is from an earlier release.
 			}
 			replicaSet.Generation = channel.Generation + 1
+			// A host that has missed the deletion may have the new channel's key. Its session must not continue.
+			endedAt = slices.MinFunc([]time.Time{channel.LastDeletion.Time, replicaSet.CreatedAt}, time.Time.Compare)
 		}
 		*channel = cluster.Channel{
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
 			LastDeletion: channel.LastDeletion, Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
-			DeletedHistories: channel.ListInheritedHistories(),
+			DeletedHistories: channel.ListInheritedHistories(), EndedAt: endedAt,
 		}
 		return request.applyTo(channel)
 	})

@@ -30,6 +30,8 @@ type Log interface {
 type Options struct {
 	Channel string
 	Log     Log
+	// ClusterID is that of each entry's origin state.
+	ClusterID uint64
 	// Streamer may be nil.
 	Streamer Streamer
 	// NextIndex is the index of the first entry to write.
@@ -133,6 +135,9 @@ func (c *Cutter) Session() uint64 {
 
 // IsLive reports whether a show has started and not ended.
 func (c *Cutter) IsLive() bool { return c.last != nil && !c.last.EndOfShow }
+
+// HasPendingFrames reports whether the session has live frames that no entry names yet.
+func (c *Cutter) HasPendingFrames() bool { return c.session != nil && c.session.hasPendingFrames() }
 
 // IsSettled reports whether every written entry is saved.
 func (c *Cutter) IsSettled() bool { return len(c.unsaved) == 0 }

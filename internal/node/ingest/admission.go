@@ -41,7 +41,7 @@ func (s *Service) newAccessCheck(request source.Request) func() error {
 	return func() error {
 		record, _ := s.env.Directory.FindChannel(request.Channel)
 		err := checkStreamKey(record, request.StreamKey)
-		if err == nil && !record.EndedAt.Equal(endedAt) {
+		if err == nil && !record.EndedAt.IsZero() && !record.EndedAt.Equal(endedAt) {
 			return errChannelEnded
 		}
 		return err

@@ -193,7 +193,9 @@ func (c *channel) startSession(host *connection) error {
 	if host.start.Session < latest && latest <= uint64(now.Add(maxNodeClockError).UnixMicro()) {
 		return client.ErrReplaced
 	}
-	show.applyEnd(now)
+	if show.applyEnd(now); host.isDetached {
+		return nil
+	}
 	if previous := show.host; previous != nil && previous.start.Session != host.start.Session {
 		c.service.env.Logger.Info("a newer publisher replaced the current one", "channel", c.id)
 		c.detachConnection(previous)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -33,6 +34,8 @@ type show struct {
 	// neededAt is when the origin last had a host or a live show.
 	neededAt     time.Time
 	handedOverAt time.Time
+	// isClearingEnd is true during the commit of clearFutureEnd.
+	isClearingEnd atomic.Bool
 
 	stateTracker
 	lastSaved *media.IndexEntry
@@ -86,7 +89,7 @@ func newShow(worker *originWorker, log *inheritedLog, recordRefreshed <-chan str
 	s.cutter, err = timeline.NewCutter(timeline.Options{
 		Channel: origin.Channel(), Log: log, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
-		HasEarlierShowEnded: s.hasEarlierShowEnded, AcknowledgeReplaced: s.acknowledgeReplaced,
+		HasEarlierShowEnded: s.hasEarlierShowEnded, AcknowledgeReplaced: s.acknowledgeReplaced, ClusterID: service.env.Directory.Members().ClusterID,
 		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
@@ -225,13 +228,6 @@ func (s *show) isRecordRefreshed() bool {
 	}
 }
 
-// applyEnd ends the show if an operator has, also if the channel has been reopened since.
-func (s *show) applyEnd(now time.Time) {
-	if record, _ := s.record.FindChannel(); s.cutter.IsLive() && hasEndedSince(record, time.UnixMicro(int64(s.cutter.Session())), now) {
-		s.cutter.Finish(true, now)
-	}
-}
-
 // tick reports whether the origin is no longer needed.
 func (s *show) tick() bool {
 	if !s.isRecordRefreshed() {
@@ -239,6 +235,7 @@ func (s *show) tick() bool {
 	}
 	now := s.service.env.Transport.Now()
 	s.applyEnd(now)
+	s.clearFutureEnd(now)
 	s.cutter.Tick(now)
 	s.grantCredit()
 	s.serveReplacedHosts(now)
