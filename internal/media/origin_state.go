@@ -22,6 +22,7 @@ const (
 	fieldCaptureOffset = 4
 	fieldPart          = 5
 	fieldBacklog       = 6
+	fieldClusterID     = 7
 
 	fieldPartTrack               = 1
 	fieldPartFirst               = 2
@@ -69,6 +70,8 @@ type OriginState struct {
 	Parts []PartFrames
 	// Backlog describes each run of the entry's backlog records, in their order. A slot without a run never exists.
 	Backlog []BacklogRange
+	// ClusterID is that of the origin. It is 0 in a cluster that was never restored, and from an earlier release.
+	ClusterID uint64
 }
 
 // PartFrames names the frames in one track's part of an entry. Each frame is named at most once in a generation.
@@ -129,6 +132,7 @@ func (s *OriginState) Encode() []byte {
 	buffer = wire.AppendUintField(buffer, fieldDiscontinuity, uint64(s.Discontinuity))
 	buffer = wire.AppendIntField(buffer, fieldOffset, s.Offset.Microseconds())
 	buffer = wire.AppendIntField(buffer, fieldCaptureOffset, s.CaptureOffset.Microseconds())
+	buffer = wire.AppendUintField(buffer, fieldClusterID, s.ClusterID)
 	var scratch [96]byte
 	for position := range s.Parts {
 		buffer = wire.AppendBytesField(buffer, fieldPart, s.Parts[position].appendFields(scratch[:0], s.CaptureOffset))
@@ -177,6 +181,14 @@ func (r *IndexRecord) FindSession() uint64 {
 	return reader.ReadUvarint()
 }
 
+// FindClusterID returns that field of the origin state, or 0 if it cannot be read.
+func (r *IndexRecord) FindClusterID() uint64 {
+	if state, err := r.DecodeOriginState(); err == nil {
+		return state.ClusterID
+	}
+	return 0
+}
+
 // DecodeOriginState is the inverse of OriginState.Encode. The result aliases r.OriginState.
 // For a record of an earlier release, the error is ErrLegacyOriginState.
 func (r *IndexRecord) DecodeOriginState() (*OriginState, error) {
@@ -197,6 +209,8 @@ func (r *IndexRecord) DecodeOriginState() (*OriginState, error) {
 			state.Offset = fromMicroseconds(field.Int())
 		case fieldCaptureOffset:
 			state.CaptureOffset = fromMicroseconds(field.Int())
+		case fieldClusterID:
+			state.ClusterID = field.Uint
 		case fieldPart:
 			state.Parts = append(state.Parts, readPartFrames(&reader, field.Bytes, state.CaptureOffset))
 		case fieldBacklog:

@@ -78,7 +78,7 @@ func drawEntry(t *rapid.T) IndexEntry {
 }
 
 func drawOriginState(t *rapid.T) *OriginState {
-	state := &OriginState{Session: drawSession(t), IsMapped: draw[bool](t), Discontinuity: draw[uint32](t), Offset: drawDuration(t), CaptureOffset: drawDuration(t)}
+	state := &OriginState{Session: drawSession(t), ClusterID: draw[uint64](t), IsMapped: draw[bool](t), Discontinuity: draw[uint32](t), Offset: drawDuration(t), CaptureOffset: drawDuration(t)}
 	for _, track := range drawTracks(t) {
 		part := PartFrames{
 			Track: track, First: draw[uint64](t), Discontinuity: draw[uint32](t), DecodeTimes: drawList(t, 0, 256, func() time.Duration { return drawDuration(t) }),

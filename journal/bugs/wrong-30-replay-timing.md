@@ -16,6 +16,23 @@ The review proposed converting through `Periods`. A period has only its latest c
 
 **Cost.** A timeline has a `rule_version`, and a show of an earlier release keeps its boundaries. A moved start rewrites the segments that have events.
 
+## Overlapping hosts
+
+**Found by** the core tester, a model. A second host started while all replicas were down and the first still ran. Up to 15 s of frames had one timestamp.
+
+**Cause.** A late frame must not move a segment boundary, so one beyond its period's limit was put at the limit.
+
+| Option | Result |
+|---|---|
+| Reserve the time when the second host's period starts | Rejected on paper: the usual replaced host has crashed, and the reserve would be a slate as long as the outage |
+| Leave the overlap out | Rejected: the replay has every acknowledged frame |
+| Insert segments | Rejected on paper: renumbering breaks the rule that a stored file is replaced only by a superset |
+| **Keep each frame's segment, and let that segment play for longer** | Built. Timestamps are positions plus the earlier overlaps. Recordings have the same order |
+
+**Cost.** Each late frame of an overlap revises the later segments, at most those of the backlog's reach. A segment can exceed 12 s, and the target duration then rises, also in the playlist of a running show. Shows from before rule version 2 stay as they are.
+
+**Test.** `TestOverlappingHostsPlayOneAfterTheOther` draws overlaps of up to 17 s from both sides, and saves their backlogs in any order. It failed at its first draw.
+
 ## Open
 
 - **Pictures after a long pause follow a slate**, and cannot be decoded until the next keyframe (`TestPicturesAfterALongPauseFollowNoSlate`). Segments without video were tried in place of the slate: with 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run. Dropping those pictures loses acknowledged frames, and repeating their keyframe's group has them twice. What is left to try is a skipped picture, encoded for the host's own parameter sets.

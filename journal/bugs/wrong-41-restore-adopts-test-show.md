@@ -17,10 +17,20 @@ A cluster's range starts at its floor. Every restore of that cluster has a floor
 
 **Cost.** One optional setting and one optional field. The shows of an earlier real restore are no longer listed if the backup, the regional directories and `members.json` are all from before it: the command then has the same inputs as after a test. Nor are shows more than 9,216 generations after the highest known one, once that is also 18,432 above the floor. Their files stay.
 
-**Still open.**
-
-- Production was restored, and a test of a backup from before that restore has a floor less than 18,432 above production's. Production's next restore takes the test's generations for its own. The show is still refused if the restored record has a replica set of the same or a lower generation that was created after the show. Expected failure: `TestLineageOmitsATestWhoseFloorIsNearThatOfAnEarlierRestore`.
-- The same holds if production's highest generation rises by over 9,216 between the tested and the restored backup.
-- A catalog that has already adopted a show keeps it.
-
 **Tests.** `TestRestoreTakesNothingOfAnEarlierTestOfABackup` fails without the fix, with a backup between shows and in a show. `TestLineageHasEachOwnGenerationAndNoneOfATestOfABackup` draws sequences of backups, tests and restores. Two more tests in that file cover repeated restores of one backup and the restores of earlier releases.
+
+## A test of a backup from before the previous restore
+
+The ranges failed if a test's floor lay within production's range: its backup predated production's last restore, or production's highest generation had risen by over 9,216.
+
+**Fix.** Each entry of a restored cluster has the cluster ID in its origin state, a show has that of its last entry, and a restore records the IDs of its ancestors. The ranges remain for entries without an ID.
+
+| Option | Result |
+|---|---|
+| One file in the archive with each restored cluster's floor | Rejected on paper: ambiguous where two clusters' generations interleave |
+| A claim in the archive for each channel and generation | Rejected on paper: three more store requests, and ambiguous if both clusters use one generation |
+| **The ID in each entry** | Exact for lists and source files alike. The archive gets no new file, and edges do not get the origin state |
+
+**Cost.** 9 bytes in each saved entry of a restored cluster, and none in the original one. A catalog that has already adopted a show keeps it, and a test that an earlier release ran is still told by its generations.
+
+**Tests.** `TestRestoreTakesNothingOfATestOfABackupFromBeforeThePreviousRestore` fails in both cases with the floor 26,000 if the entries lack the ID. `TestLineageOmitsATestWhoseFloorIsNearThatOfAnEarlierRestore` was the expected failure. It asked the ranges, and now asks the rule that the nodes use.

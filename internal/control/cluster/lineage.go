@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// lineageSettingKey is the key of the Setting with the Lineage that the last restore has computed.
-const lineageSettingKey = "lineage"
+// The keys of the settings that the last restore has computed.
+const (
+	lineageSettingKey     = "lineage"
+	ancestorIDsSettingKey = "ancestor_ids"
+)
 
 // GenerationRange is the generations from First to before End.
 type GenerationRange struct {
@@ -17,6 +20,7 @@ type GenerationRange struct {
 
 // Lineage has the generations of the clusters that a cluster was restored from. Any other generation
 // below its generation floor is that of another restore of one of those clusters, such as a test of a backup.
+// The ranges are estimates, for the entries that name no cluster.
 type Lineage []GenerationRange
 
 // HasGeneration reports whether a range of l contains generation.
@@ -55,4 +59,28 @@ func (d *Directory) GetLineage(floor uint32) Lineage {
 	var lineage Lineage
 	_ = json.Unmarshal(d.FindSetting(lineageSettingKey).Value, &lineage) // The setting may not exist.
 	return lineage.ApplyDefault(floor)
+}
+
+// NewAncestorIDsSetting returns the setting at revision for which ListAncestorIDs returns ids.
+func NewAncestorIDsSetting(ids []uint64, revision int64) Setting {
+	value, _ := json.Marshal(ids) // Numbers always encode.
+	return Setting{Key: ancestorIDsSettingKey, Revision: revision, Value: value}
+}
+
+// ListAncestorIDs returns the IDs of the clusters that the cluster was restored from.
+func (d *Directory) ListAncestorIDs() (ids []uint64) {
+	_ = json.Unmarshal(d.FindSetting(ancestorIDsSettingKey).Value, &ids) // The setting may not exist.
+	return ids
+}
+
+// IsInLineage reports whether an entry of generation, which names clusterID as its writer, is of this cluster or of one that it was restored from.
+// floor is the generation floor.
+func (d *Directory) IsInLineage(clusterID uint64, generation, floor uint32) bool {
+	switch {
+	case generation >= floor:
+		return clusterID == 0 || clusterID == d.Members().ClusterID
+	case clusterID == 0:
+		return d.GetLineage(floor).HasGeneration(generation)
+	}
+	return slices.Contains(d.ListAncestorIDs(), clusterID)
 }

@@ -15,4 +15,6 @@ type RestoreRecord struct {
 	GenerationFloor uint32 `json:"generation_floor"`
 	// Lineage is that of the restored cluster. Release 5237dcef wrote none.
 	Lineage Lineage `json:"lineage,omitzero"`
+	// AncestorIDs has the IDs of the clusters in Lineage, as far as they are known.
+	AncestorIDs []uint64 `json:"ancestor_ids,omitzero"`
 }

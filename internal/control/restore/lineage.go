@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"slices"
+
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/registry"
 )
@@ -19,6 +21,16 @@ func buildLineage(in inputs) cluster.Lineage {
 		lineage = append(lineage, estimateGenerationRange(floor, findHighestGeneration(state)))
 	}
 	return lineage.MergeRanges()
+}
+
+// listAncestorIDs returns the sorted IDs of the clusters of buildLineage.
+func listAncestorIDs(in inputs) []uint64 {
+	ids := append(slices.Clone(in.members.LastRestore.AncestorIDs), in.members.ClusterID)
+	for _, state := range append([]cluster.Update{in.backup}, in.survivors...) {
+		ids = append(append(ids, state.GetClusterID()), newDirectory(cluster.Update{Settings: state.Settings}).ListAncestorIDs()...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // estimateGenerationRange returns the generations of a cluster whose generation floor is floor, and that has started at least highest.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/node/registry"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
@@ -82,13 +81,23 @@ func TestLineageHasAllGenerationsBelowTheFloorOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestLineageOmitsATestWhoseFloorIsNearThatOfAnEarlierRestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-41", func(t *testing.T) {
-		original := newSoleMemberInputs()
-		production, _ := applyRestore(t, original)
-		original.now = original.now.Add(time.Hour)
-		tested, _ := applyRestore(t, original)
-		production.now = original.now.Add(time.Hour)
-		_, lineage := applyRestore(t, production)
-		require.False(t, lineage.HasGeneration(tested.members.LastRestore.GenerationFloor))
-	})
+	original := newSoleMemberInputs()
+	first, _ := applyRestore(t, original)
+	original.now = original.now.Add(time.Hour)
+	tested, _ := applyRestore(t, original)
+	first.now = original.now.Add(time.Hour)
+	second, _ := applyRestore(t, first)
+	// Each input alone names the earlier restores.
+	fromBackup, fromMembersFile := second, second
+	fromBackup.members, fromMembersFile.backup = original.members, original.backup
+	for _, in := range []inputs{fromBackup, fromMembersFile} {
+		third, _ := applyRestore(t, in)
+		isInLineage := func(writer inputs) bool {
+			return newDirectory(third.backup).IsInLineage(writer.members.ClusterID, writer.members.LastRestore.GenerationFloor, third.members.LastRestore.GenerationFloor)
+		}
+		require.False(t, isInLineage(tested))
+		for _, writer := range []inputs{original, first, second, third} {
+			require.True(t, isInLineage(writer))
+		}
+	}
 }

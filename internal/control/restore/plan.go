@@ -39,6 +39,7 @@ type Result struct {
 	ClusterID       uint64
 	GenerationFloor uint32
 	Lineage         cluster.Lineage
+	AncestorIDs     []uint64
 	// LastChannelChange is the latest cluster time in the backup, or zero. The backup was taken after it.
 	LastChannelChange time.Time
 	// Channels has the IDs of all restored channels, and SuspendedChannels those whose stream key is suspended.
@@ -87,7 +88,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	if result.GenerationFloor, err = selectGenerationFloor(in); err != nil {
 		return cluster.Update{}, nil, err
 	}
-	result.Lineage = buildLineage(in)
+	result.Lineage, result.AncestorIDs = buildLineage(in), listAncestorIDs(in)
 
 	// Revision 1 is a members file. A record can be ahead of its directory's revision.
 	revision := max(in.backup.Revision, in.backup.MembershipRevision, 1) + 1
@@ -119,7 +120,10 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	}
 	state.Apply(cluster.Update{
 		Revision: revision, Membership: &membership, MembershipRevision: revision, Channels: channels,
-		Settings: []cluster.Setting{registry.NewGenerationFloor(result.GenerationFloor, revision), cluster.NewLineageSetting(result.Lineage, revision)},
+		Settings: []cluster.Setting{
+			registry.NewGenerationFloor(result.GenerationFloor, revision),
+			cluster.NewLineageSetting(result.Lineage, revision), cluster.NewAncestorIDsSetting(result.AncestorIDs, revision),
+		},
 	})
 	if revoked := newDirectory(cluster.Update{Settings: newest.Settings}).FindSetting(cluster.RevokedSecretsSettingKey); revoked.Value != nil {
 		revoked.Revision = revision
@@ -138,7 +142,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 
 // buildRecord returns the members file's record of r, a restore of the backup whose SHA-256 is digest.
 func (r *Result) buildRecord(digest string) cluster.RestoreRecord {
-	return cluster.RestoreRecord{BackupSHA256: digest, GenerationFloor: r.GenerationFloor, Lineage: r.Lineage}
+	return cluster.RestoreRecord{BackupSHA256: digest, GenerationFloor: r.GenerationFloor, Lineage: r.Lineage, AncestorIDs: r.AncestorIDs}
 }
 
 func (r *Result) addChannel(channel *cluster.Channel, members *cluster.Members) {

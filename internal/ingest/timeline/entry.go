@@ -35,7 +35,7 @@ func (c *Cutter) writeEntry(next cut, now time.Time) {
 		session.state, session.discontinuity, c.lag = stateMapped, next.discontinuity, session.findLag()
 		session.cutDuration += entry.Duration
 	}
-	state := media.OriginState{Session: session.id}
+	state := media.OriginState{Session: session.id, ClusterID: c.options.ClusterID}
 	if session.state == stateMapped {
 		state.IsMapped, state.Discontinuity, state.Offset, state.CaptureOffset = true, session.discontinuity, session.offset, session.captureOffset
 	}

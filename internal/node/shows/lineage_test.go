@@ -1,6 +1,7 @@
 package shows
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ func TestRestoreTakesNothingOfAnEarlierTestOfABackup(t *testing.T) {
 					s.runFor(20 * time.Second)
 				}
 				tested := production.restoreBackup(production.backUpParts())
+				tested.omitsClusterID = true
 				if s.clusters = append(s.clusters, tested); isShowRunning {
 					production.endShow()
 				}
@@ -38,5 +40,47 @@ func TestRestoreTakesNothingOfAnEarlierTestOfABackup(t *testing.T) {
 				require.Len(s, summaries, 2)
 			})
 		})
+	}
+}
+
+// The test's generation is among those that the restored production can have used, or is the one that it has used.
+func TestRestoreTakesNothingOfATestOfABackupFromBeforeThePreviousRestore(t *testing.T) {
+	for _, testFloor := range []uint32{20_000, 26_000} {
+		for _, isShowRunning := range []bool{false, true} {
+			t.Run(fmt.Sprint("floor ", testFloor, ", backup in a show ", isShowRunning), func(t *testing.T) {
+				runSimulation(t, 0, func(s *simulation, original *simulatedCluster) {
+					original.startNodes()
+					original.startHost()
+					if s.runFor(8 * time.Second); !isShowRunning {
+						original.endShow()
+						s.runFor(20 * time.Second)
+					}
+					oldBackup := original.backUpParts()
+					original.stopNodes()
+					production := original.restoreBackup(oldBackup)
+					s.clusters[0] = production
+					s.runFor(2 * time.Minute)
+					s.runShow(production, 8*time.Second)
+					s.runFor(time.Minute)
+					backup := production.backUpParts()
+					production.stopNodes()
+
+					tested := original.restoreBackupWithFloor(oldBackup, testFloor)
+					s.clusters[0] = tested
+					s.runFor(2 * time.Minute)
+					s.runShow(tested, 20*time.Second)
+					s.runFor(time.Minute)
+					tested.stopNodes()
+
+					restored := production.restoreBackupWithFloor(backup, 45_000)
+					s.clusters[0] = restored
+					s.runFor(time.Minute)
+					s.requireRecording(restored, production.entries)
+					summaries, err := restored.listShows(2)
+					require.NoError(s, err)
+					require.Len(s, summaries, 2)
+				})
+			})
+		}
 	}
 }

@@ -21,20 +21,18 @@ const (
 	creationTolerance = 3 * time.Second
 )
 
-// isOwnGeneration reports whether this cluster, or one that it was restored from, can have written generation of record.
+// isOwnEntry reports whether this cluster, or one that it was restored from, has written the entry of record at index, which names clusterID.
 // Any other is that of another restore, such as a test of a backup. A catalog that took its entries would serve them, or skip its own log.
-func (c *channel) isOwnGeneration(record *cluster.Channel, generation uint32) bool {
+func (c *channel) isOwnEntry(record *cluster.Channel, index, clusterID uint64) bool {
 	directory := c.service.env.Directory
-	if floor := registry.GetGenerationFloor(directory); generation < floor {
-		return directory.GetLineage(floor).HasGeneration(generation)
-	}
-	return generation <= record.Generation
+	generation, floor := media.GenerationOf(index), registry.GetGenerationFloor(directory)
+	return (generation < floor || generation <= record.Generation) && directory.IsInLineage(clusterID, generation, floor)
 }
 
 // isOwnShow reports whether the archived show is of record's log, and not of another cluster with the same archive and channel ID.
 func (c *channel) isOwnShow(record *cluster.Channel, show *catalog.Show) bool {
 	generation := media.GenerationOf(show.Next - 1)
-	return c.isOwnGeneration(record, generation) && !slices.ContainsFunc(append(slices.Clip(record.EarlierSets), record.ReplicaSet), func(set cluster.ReplicaSet) bool {
+	return c.isOwnEntry(record, show.Next-1, show.ClusterID) && !slices.ContainsFunc(append(slices.Clip(record.EarlierSets), record.ReplicaSet), func(set cluster.ReplicaSet) bool {
 		return set.Generation <= generation && show.LastIndexTime.Add(creationTolerance).Before(set.CreatedAt)
 	})
 }
@@ -94,7 +92,7 @@ func (c *channel) fetchStoredEntries(ctx context.Context, showID string, firstNu
 			return files, err
 		}
 		files = append(files, catalog.StoredEntries{Number: number, Records: slices.DeleteFunc(file.ListRecords(), func(record *media.IndexRecord) bool {
-			return !c.isOwnGeneration(channelRecord, media.GenerationOf(record.Entry.Index))
+			return !c.isOwnEntry(channelRecord, record.Entry.Index, record.FindClusterID())
 		})})
 	}
 	return files, nil

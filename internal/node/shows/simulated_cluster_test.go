@@ -45,6 +45,9 @@ type savedEntry struct {
 
 // simulatedCluster is three real services over a model of the part log and of the links.
 type simulatedCluster struct {
+	// omitsClusterID makes the entries those of an earlier release.
+	omitsClusterID bool
+
 	t         *testing.T
 	name      string
 	store     *checkedStore

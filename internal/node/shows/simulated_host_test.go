@@ -76,6 +76,12 @@ func (c *simulatedCluster) saveEntry(endsShow bool) {
 		entry.items = []string{fmt.Sprintf("%s bid %d", c.host.label, c.nextIndex)}
 		record.Entry.Events = []media.Event{{ID: entry.items[0], Type: "bid", Time: record.Entry.Start, Data: []byte("1")}}
 	}
+	if clusterID := c.directory.Members().ClusterID; clusterID != 0 && !c.omitsClusterID {
+		state, err := record.DecodeOriginState()
+		require.NoError(c.t, err)
+		state.ClusterID = clusterID
+		record.OriginState = state.Encode()
+	}
 	entry.slots = map[media.Track][]byte{media.TrackIndex: record.Encode(), media.TrackVideo0: parts[0].Payload}
 	for _, track := range []struct {
 		payload   []byte
@@ -147,9 +153,11 @@ func (c *simulatedCluster) restoreBackup(backup *simulatedBackup) *simulatedClus
 
 func (c *simulatedCluster) restoreBackupWithFloor(backup *simulatedBackup, floor uint32) *simulatedCluster {
 	restored := newSimulatedCluster(c.t, "restored", c.store, uint64(time.Now().UnixMicro()))
-	revision := restored.directory.Revision() + 1
+	revision, previousFloor := restored.directory.Revision()+1, registry.GetGenerationFloor(c.directory)
+	lineage := cluster.Lineage{{End: 18_432}, {First: previousFloor, End: previousFloor + 18_432}}
 	restored.directory.Apply(cluster.Update{Revision: revision, Settings: []cluster.Setting{
-		registry.NewGenerationFloor(floor, revision), cluster.NewLineageSetting(cluster.Lineage{{End: 18_432}}, revision),
+		registry.NewGenerationFloor(floor, revision), cluster.NewLineageSetting(lineage, revision),
+		cluster.NewAncestorIDsSetting(append(c.directory.ListAncestorIDs(), c.directory.Members().ClusterID), revision),
 	}})
 	restored.putRecord(backup.record)
 	restored.entries = slices.Clone(backup.entries)

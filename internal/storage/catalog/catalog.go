@@ -64,6 +64,8 @@ type Show struct {
 	End   time.Time `json:"end"`
 	// LastIndexTime is the capture time at which the last entry of Span ends.
 	LastIndexTime time.Time `json:"last_index_time"`
+	// ClusterID is that of the cluster that wrote that entry.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
 	// HasEnded is true after the entry that ends the show, or once no host can continue it.
 	HasEnded bool     `json:"has_ended,omitempty"`
 	Audience Audience `json:"audience,omitzero"`
@@ -135,6 +137,9 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	}
 	c.NextIndex, c.BacklogDelay = entry.Index+1, entry.BacklogDelay
 	runs, err := ListRuns(record)
+	for index := range runs {
+		c.addReplacedSession(&runs[index])
+	}
 	show := c.GetLatest()
 	isOpen := show != nil && show.Timeline != nil
 	continues := isOpen && show.Timeline.isContinuedBy(record, rules)
@@ -166,6 +171,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	}
 	timeline.addEntry(entry, continues)
 	c.addEvents(entry)
+	show.ClusterID = record.FindClusterID()
 	if show.Next, show.LastIndexTime = c.NextIndex, entry.CaptureTime.Add(entry.Duration).UTC(); continues {
 		timeline.Session, timeline.Generation = record.FindSession(), media.GenerationOf(entry.Index)
 		timeline.LastEntryTime, timeline.HasEndEntry, show.HasEnded = entry.CaptureTime.UTC(), entry.EndOfShow, entry.EndOfShow

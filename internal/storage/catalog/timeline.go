@@ -28,7 +28,8 @@ const (
 	firstPosition = closeDelay
 	firstNumber   = 100
 	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, an earlier start revises every segment, and a show after an outage starts at a keyframe.
-	currentRuleVersion = 1
+	// From version 2 on, overlapping hosts play one after the other, and a replaced host that was never live is in the show of its successor.
+	currentRuleVersion = 2
 	// defaultFrameDuration is that of a frame without a neighbour.
 	defaultFrameDuration = time.Second / 30
 )
@@ -92,6 +93,9 @@ type Period struct {
 	// Start is the period's least position, and the limit of the one before it. Where two hosts
 	// overlap, late frames beyond a limit are put at it.
 	Start time.Duration `json:"start"`
+	// Underrun and Overrun are how far those frames reach before Start and beyond the limit.
+	Underrun time.Duration `json:"underrun,omitempty"`
+	Overrun  time.Duration `json:"overrun,omitempty"`
 	// MaxStart is how far late frames of the period before may raise Start: to the session's start, or its first frame if that is earlier.
 	MaxStart time.Duration `json:"max_start,omitempty"`
 	// CaptureOffset is that of the latest frames.
@@ -318,6 +322,9 @@ func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 		next := &t.Periods[index+1]
 		next.Start = max(next.Start, min(run.LastDecodeTime+t.Periods[index].Shift+defaultFrameDuration, next.MaxStart))
 	}
+	if t.RuleVersion >= 2 {
+		t.addOverlap(index, run)
+	}
 	// A wrong timestamp adds at most closeDelay to the time that has passed.
 	limit := t.End + closeDelay + min(max(entry.CaptureTime.Sub(t.EndTime), 0), maxShowDuration)
 	first, last := min(t.Periods.GetPosition(index, run.FirstDecodeTime), limit), min(t.Periods.GetPosition(index, run.LastDecodeTime), limit)
@@ -493,8 +500,9 @@ type SegmentPlan struct {
 	Segment
 	Number int
 	End    time.Duration
-	// Origin is the position at which the replay starts.
-	Origin time.Duration
+	// Origin is the presentation time at which the replay starts.
+	Origin       time.Duration
+	Presentation Presentation
 	// PausedTracks has the tracks from before a pause that the segment lacks, because none of its own entries has frames.
 	PausedTracks media.TrackSet
 	// Entries has those of Segment.FirstIndex.
@@ -508,7 +516,8 @@ type SegmentPlan struct {
 func (s *Show) PlanSegment(number int) *SegmentPlan {
 	timeline := s.Timeline
 	plan := &SegmentPlan{
-		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber), Origin: timeline.Segments[0].Start,
+		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber),
+		Origin: timeline.GetPresentation(0).Start, Presentation: timeline.GetPresentation(number - timeline.FirstNumber),
 		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
 	}
 	for earlier := number; earlier >= timeline.FirstNumber; earlier-- {

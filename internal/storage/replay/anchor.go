@@ -23,12 +23,12 @@ func (i *Input) listAnchors() []anchor {
 	anchors := make([]anchor, 0, len(i.runs)+1)
 	for _, run := range i.runs {
 		period := i.plan.Periods.Find(&run)
-		// The positions of late frames beyond the limit of their period do not follow their times.
-		if first := run.FirstDecodeTime + i.plan.Periods[period].Shift; first == i.plan.Periods.GetPosition(period, run.FirstDecodeTime) {
-			anchors = append(anchors, anchor{run.Session, first, i.plan.Periods.GetPosition(period, run.LastDecodeTime), run.GetStartTime()})
+		// Under the rules of an earlier release, late frames beyond the limit of their period all have its time.
+		if first := i.plan.Periods.GetPresentationTime(period, run.FirstDecodeTime); first != i.plan.Periods.GetPresentationTime(period, run.FirstDecodeTime+1) {
+			anchors = append(anchors, anchor{run.Session, first, i.plan.Periods.GetPresentationTime(period, run.LastDecodeTime), run.GetStartTime()})
 		}
 	}
-	return append(anchors, anchor{first: i.plan.Start, last: i.plan.Start, start: i.plan.Time})
+	return append(anchors, anchor{first: i.plan.Presentation.Start, last: i.plan.Presentation.Start, start: i.plan.Presentation.Time})
 }
 
 func (a anchor) getDistance(position time.Duration) time.Duration {

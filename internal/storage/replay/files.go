@@ -106,10 +106,17 @@ func (l Listing) hasEnded() bool {
 }
 
 func (l Listing) getDuration(index int) time.Duration {
-	if segments := l.Show.Timeline.Segments; index+1 < len(segments) {
-		return segments[index+1].Start - segments[index].Start
+	presentation := l.Show.Timeline.GetPresentation(index)
+	return presentation.End - presentation.Start
+}
+
+// findTargetDuration exceeds catalog.MaxSegmentDuration only where hosts overlap.
+func (l Listing) findTargetDuration() time.Duration {
+	target := catalog.MaxSegmentDuration
+	for index := range l.SegmentCount {
+		target = max(target, (l.getDuration(index) + time.Second - 1).Truncate(time.Second))
 	}
-	return l.Show.Timeline.End - l.Show.Timeline.Segments[index].Start
+	return target
 }
 
 // ListRenditions returns the renditions that have a playlist.
@@ -146,7 +153,7 @@ func (l Listing) BuildMultivariant() []byte {
 func (l Listing) BuildPlaylist(rendition media.Track) []byte {
 	timeline := l.Show.Timeline
 	playlist := fmt.Appendf(make([]byte, 0, 256+80*l.SegmentCount), "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=0\n",
-		int(catalog.MaxSegmentDuration.Seconds()), timeline.FirstNumber, timeline.DiscontinuityCount)
+		int(l.findTargetDuration().Seconds()), timeline.FirstNumber, timeline.DiscontinuityCount)
 	if !l.MayExpire {
 		playlist = append(playlist, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
 	}
@@ -158,7 +165,7 @@ func (l Listing) BuildPlaylist(rendition media.Track) []byte {
 		if index > 0 && segment.ChangesFormat(&timeline.Segments[index-1]) {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		playlist = segment.Time.AppendFormat(append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z")
+		playlist = timeline.GetPresentation(index).Time.AppendFormat(append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z")
 		playlist = fmt.Appendf(playlist, "\n#EXTINF:%.5f,\n%s\n", l.getDuration(index).Seconds(), FormatSegmentName(track, timeline.FirstNumber+index))
 	}
 	if l.hasEnded() {
@@ -210,10 +217,12 @@ func (l Listing) ListGaps() []recording.Gap {
 // BuildDescription returns the file called DescriptionName.
 func (l Listing) BuildDescription() ([]byte, error) {
 	description := Description{Version: 1, Channel: l.Channel, ID: l.Show.ID, Start: l.Show.Start, End: l.Show.End, HasEnded: l.hasEnded(), EventFiles: []EventFile{}, Gaps: l.ListGaps()}
-	segments := l.getSegments()
-	for index, segment := range segments {
+	timeline := l.Show.Timeline
+	for index, segment := range l.getSegments() {
 		if segment.EventCount > 0 {
-			description.EventFiles = append(description.EventFiles, EventFile{FormatEventsName(l.Show.Timeline.FirstNumber + index), segment.Time, (segment.Start - segments[0].Start).Seconds(), segment.EventCount})
+			presentation := timeline.GetPresentation(index)
+			offset := presentation.Start - timeline.GetPresentation(0).Start
+			description.EventFiles = append(description.EventFiles, EventFile{FormatEventsName(timeline.FirstNumber + index), presentation.Time, offset.Seconds(), segment.EventCount})
 		}
 	}
 	return json.Marshal(description)

@@ -39,7 +39,7 @@ const (
 	maxGroupedAudioFrames = 7
 )
 
-// sample is a frame of the host, or filler, at its position.
+// sample is a frame of the host, or filler. The positions of a layout are presentation times.
 type sample struct {
 	media.SourceFrame
 	period   int
@@ -141,7 +141,7 @@ func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 		period := l.plan.Periods.Find(&run)
 		if len(frames) == 0 {
 			empty := emptyRange{
-				first: l.plan.Periods.GetPosition(period, run.FirstDecodeTime), last: l.plan.Periods.GetPosition(period, run.LastDecodeTime),
+				first: l.plan.Periods.GetPresentationTime(period, run.FirstDecodeTime), last: l.plan.Periods.GetPresentationTime(period, run.LastDecodeTime),
 				cause: recording.CauseNotSaved, period: period, numbers: media.FrameRange{First: run.First, End: run.First + uint64(run.Count)},
 			}
 			if errors.Is(l.slots[run.GetSlot(l.channel)].Err, replica.ErrRemoved) {
@@ -154,7 +154,7 @@ func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 			namedTime := min(max(frame.DecodeTime, run.FirstDecodeTime), run.LastDecodeTime)
 			position, limit := l.plan.Periods.GetPosition(period, namedTime), l.plan.Limits.Get(run.Session)
 			if l.plan.Start <= position && position < l.plan.End && limit.First <= namedTime && namedTime < limit.End {
-				merged = append(merged, sample{SourceFrame: frame, period: period, position: l.plan.Periods.GetPosition(period, frame.DecodeTime), config: content.Config.Data})
+				merged = append(merged, sample{SourceFrame: frame, period: period, position: l.plan.Periods.GetPresentationTime(period, frame.DecodeTime), config: content.Config.Data})
 			}
 		}
 	}
@@ -208,7 +208,7 @@ func (l *trackLayout) addGap(start, end time.Duration, cause string) {
 // layOutVideo leaves out the pictures that depend on a lost one. It takes those at the start of the segment to continue the one before.
 func (l *trackLayout) layOutVideo(frames []sample) {
 	// end follows the last picture, which may stay until stillEnd. lossCause is set while pictures cannot be decoded.
-	end, stillEnd, lossCause := l.plan.Start, l.plan.Start+minStillDuration, ""
+	end, stillEnd, lossCause := l.plan.Presentation.Start, l.plan.Presentation.Start+minStillDuration, ""
 	// presentationEnd is later than end after B-frames.
 	presentationEnd := end
 	for index, frame := range frames {
@@ -231,9 +231,9 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 		presentationEnd = max(presentationEnd, frame.position+max(frame.CompositionOffset, 0)+defaultFrameInterval)
 		l.samples, end, stillEnd, lossCause = append(l.samples, frame), frame.position+defaultFrameInterval, frame.position+stillDuration, ""
 	}
-	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.End > stillEnd || len(l.samples) == 0 {
-		l.addGap(end, l.plan.End, cause)
-		l.appendSlate(presentationEnd, l.plan.End)
+	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.Presentation.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.Presentation.End > stillEnd || len(l.samples) == 0 {
+		l.addGap(end, l.plan.Presentation.End, cause)
+		l.appendSlate(presentationEnd, l.plan.Presentation.End)
 	}
 }
 
@@ -254,7 +254,7 @@ func (l *trackLayout) appendSlate(start, end time.Duration) {
 // layOutAudio gives each sample an ADTS header and its duration.
 func (l *trackLayout) layOutAudio(frames []sample) {
 	format := newAudioFormat(l.plan.AudioConfigs[l.plan.AudioVersion])
-	end := l.plan.Start
+	end := l.plan.Presentation.Start
 	fillUntil := func(limit time.Duration, hasLoss bool) {
 		if limit-end < minAudioGap && !hasLoss && (len(l.samples) > 0 || len(frames) > 0) {
 			return
@@ -280,7 +280,7 @@ func (l *trackLayout) layOutAudio(frames []sample) {
 		frame.duration = format.frameDuration
 		l.samples, end = append(l.samples, frame), frame.position+format.frameDuration
 	}
-	fillUntil(l.plan.End, slices.ContainsFunc(l.emptyRanges, func(empty emptyRange) bool { return empty.last >= end }))
+	fillUntil(l.plan.Presentation.End, slices.ContainsFunc(l.emptyRanges, func(empty emptyRange) bool { return empty.last >= end }))
 }
 
 type audioFormat struct {

@@ -37,9 +37,9 @@ type scriptedLog struct {
 	t             require.TestingT
 	videoBitrates []int
 	// session numbers the hosts from 1, and is the channel in their stamps. end is the capture time at which its last entry ends.
-	session   int
-	generator *savedshow.Generator
-	end       time.Time
+	session        int
+	generator      *savedshow.Generator
+	startedAt, end time.Time
 	// pictureCount and soundCount count the saved frames. bidSessions has the session that was live at each bid, or "".
 	pictureCount, soundCount int
 	bidSessions              map[string]string
@@ -59,7 +59,7 @@ func (l *scriptedLog) startSession(start time.Time) {
 	l.session++
 	generator, err := savedshow.New(synthetic.Options{Channel: fmt.Sprint(l.session), VideoBitrates: l.videoBitrates, AudioBitrate: 12_000, StartTime: start})
 	require.NoError(l.t, err)
-	l.generator, l.end = generator, start
+	l.generator, l.startedAt, l.end = generator, start, start
 }
 
 // saveRecord gives every third entry a bid.

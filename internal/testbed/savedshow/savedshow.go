@@ -2,6 +2,7 @@
 package savedshow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -66,4 +67,10 @@ func (g *Generator) Next() (record *media.IndexRecord, parts []media.Part) {
 	}
 	record.Audio, record.OriginState = payloads[media.TrackAudio], state.Encode()
 	return record, parts
+}
+
+// GetConfig returns the configuration of track, which the show must have.
+func (g *Generator) GetConfig(track media.Track) media.TrackConfig {
+	configs := g.source.Configs()
+	return configs[slices.IndexFunc(configs, func(config media.TrackConfig) bool { return config.Track == track })]
 }
