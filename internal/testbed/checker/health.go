@@ -145,7 +145,7 @@ func (h *health) addFault(fault scenario.Fault, traffic *scenario.Traffic) {
 	if located.isSlowTier() {
 		located.limit = limitLowestRendition
 		if fault.CPUShare < 2*audioCPUShare {
-			located.limit = limitNothing
+			located.limit = limitAudioOnly
 		}
 	}
 	for index, node := range h.nodes {

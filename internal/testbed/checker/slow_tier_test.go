@@ -9,14 +9,13 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
-func TestSlowRegionalTierLeavesAPathOnlyWithTwiceTheCPUTimeOfAudio(t *testing.T) {
+func TestSlowRegionalTierExcusesVideoOnlyWithoutTwiceTheCPUTimeOfAudio(t *testing.T) {
 	for share, hasPath := range map[float64]bool{0.2: false, 0.5: true, 0.83: true} {
 		s, err := scenario.Load("../../../scenarios/recovery-starvation.yaml", func(s *scenario.Scenario) { s.Faults[0].CPUShare = share })
 		require.NoError(t, err)
 		p := newHealth(s).derivePath(0, s.ListChannels()[0], false)
-		for _, withoutPath := range []intervals{p.noAudio, p.noVideo} {
-			assert.Equal(t, !hasPath, withoutPath.overlaps(11*second, 69*second), share)
-			assert.False(t, withoutPath.overlaps(71*second, 110*second), share)
-		}
+		assert.False(t, p.noAudio.overlaps(0, 110*second), share)
+		assert.Equal(t, !hasPath, p.noVideo.overlaps(11*second, 69*second), share)
+		assert.False(t, p.noVideo.overlaps(71*second, 110*second), share)
 	}
 }
