@@ -16,14 +16,6 @@ const (
 	allBugs     = "all"
 )
 
-// SkipUnlessSelected skips t, a test of an open or a planted bug, unless LIVEDGE_KNOWN_BUG is "all".
-func SkipUnlessSelected(t *testing.T) {
-	t.Helper()
-	if os.Getenv(bugVariable) != allBugs {
-		t.Skipf("the tests of open and planted bugs need %s=%s, which .ci/known-bugs sets", bugVariable, allBugs)
-	}
-}
-
 // ExpectFailure runs body, which asserts the behaviour that the bug bugID breaks, in a child process and
 // logs its result. Neither result fails t, because some bugs depend on timing. The call must be the only
 // statement of its test. With LIVEDGE_KNOWN_BUG set to bugID, body runs in t itself. With any other value
@@ -33,8 +25,9 @@ func ExpectFailure(t *testing.T, bugID string, body func(t *testing.T)) {
 	if os.Getenv(bugVariable) == bugID {
 		body(t)
 		return
+	} else if os.Getenv(bugVariable) != allBugs {
+		t.Skipf("the tests of open bugs need %s=%s, which .ci/known-bugs sets", bugVariable, allBugs)
 	}
-	SkipUnlessSelected(t)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+pattern)
 	command.Env = append(os.Environ(), bugVariable+"="+bugID)

@@ -9,17 +9,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // WriteOverlay returns the value of the go command's -overlay flag that replaces the one occurrence of original in the file at path.
-// Compiling is slow, so outside .ci/known-bugs it only checks that original occurs, and then skips t.
 func WriteOverlay(t *testing.T, path, original, replacement string) string {
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(source), original), "%s has changed: update the planted bug", path)
-	knownbug.SkipUnlessSelected(t)
 	editedPath, overlayPath := filepath.Join(t.TempDir(), filepath.Base(path)), filepath.Join(t.TempDir(), "overlay.json")
 	require.NoError(t, os.WriteFile(editedPath, []byte(strings.Replace(string(source), original, replacement, 1)), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: editedPath}})
