@@ -44,7 +44,7 @@
 
 **Fix.** Until a PES has ended with a picture, only the start of a further audio PES completes one, and only a picture that starts its PES and is 100 ms older.
 
-**Measured.** 4 of 6,000 seeds cut a picture before, and none of 9,000 after. In 3 of those 9,000, one picture is whole but has a wrong time, by one frame in the seed that was read. That cause was not looked for.
+**Measured.** 4 of 6,000 seeds cut a picture before, and none of 9,000 after. In 3 of those 9,000, one picture is whole but has a wrong time, by one frame in the seed that was read. That is [WRONG-38](wrong-38-srt-picture-time.md).
 
 **Cost.** At a low frame rate, a stream's first picture can wait for one more audio PES.
 

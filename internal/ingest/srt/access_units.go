@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -35,6 +37,8 @@ type accessUnit struct {
 	// continuesPicture is true if the first slice is not the first of its picture.
 	continuesPicture bool
 	timestamp        timestamp
+	// timestampEnd is 0 unless the PES of timestamp starts after the unit's first zero byte. It is then the end of that PES, or math.MaxInt.
+	timestampEnd int
 }
 
 // pictureSplitter is the state of an elementaryStream of H.264.
@@ -68,6 +72,9 @@ func (e *elementaryStream) addVideo(data []byte, arrivedAt time.Time) {
 		pictures.splitsPictures = true
 	}
 	earlierSize := len(e.data)
+	if e.pesSize == 0 {
+		pictures.unit.timestampEnd = min(pictures.unit.timestampEnd, earlierSize)
+	}
 	e.data, e.pesSize = append(e.data, data...), e.pesSize+len(data)
 	for unit := &pictures.unit; ; {
 		position := bytes.Index(e.data[unit.scannedSize:], startCode)
@@ -85,6 +92,10 @@ func (e *elementaryStream) addVideo(data []byte, arrivedAt time.Time) {
 			scannedSize := unit.scannedSize - start
 			if start > earlierSize {
 				e.arrivedAt = arrivedAt
+			}
+			if start < unit.timestampEnd && pictures.splitsPictures {
+				// The PES was cut at an arbitrary byte, so its timestamp belongs to the next unit, the first that starts in it.
+				e.timestamps, unit.timestamp = slices.Insert(e.timestamps, 0, unit.timestamp), timestamp{}
 			}
 			e.writeAccessUnit(start, e.arrivedAt)
 			unit.scannedSize, earlierSize, start = scannedSize, earlierSize-start, 0
@@ -127,7 +138,10 @@ func (e *elementaryStream) addNALUnit(prefix []byte, offset int) {
 	if isDelimiter || isSlice && !unit.hasSlice && !unit.hasDelimiter {
 		taken, found := e.takeTimestamp(offset)
 		if !found {
-			taken, found = e.takeTimestamp(offset + 1) // The start code's first zero may end the previous PES.
+			// A multiplexer that cuts at three-byte start codes leaves the first zero in the previous PES.
+			if taken, found = e.takeTimestamp(offset + 1); found && taken.offset == len(e.data)-e.pesSize {
+				unit.timestampEnd = math.MaxInt
+			}
 		}
 		if found {
 			unit.timestamp = taken

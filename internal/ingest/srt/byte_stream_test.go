@@ -36,7 +36,7 @@ type rawMultiplexer struct {
 }
 
 type testPES struct {
-	isVideo, hasTimestamp bool
+	isAudio, hasTimestamp bool
 	// ticks is that of the first frame that starts in data, or else of the frame that data continues.
 	ticks int64
 	data  []byte
@@ -57,7 +57,7 @@ func (m *rawMultiplexer) divideTrack(frames []testFrame, layout int) (packets []
 			starts[following], starts[min(following+m.random.IntN(4), len(frames))],
 			min(starts[following], position+sizeLimit), min(position+1+m.random.IntN(2*sizeLimit), len(data)),
 		}[layout]
-		added := testPES{isVideo: frames[0].isVideo, hasTimestamp: starts[next] < end, ticks: frames[following-1].ticks, data: data[position:end]}
+		added := testPES{isAudio: !frames[0].isVideo, hasTimestamp: starts[next] < end, ticks: frames[following-1].ticks, data: data[position:end]}
 		if added.hasTimestamp {
 			added.ticks = frames[next].ticks
 		}
@@ -69,6 +69,9 @@ func (m *rawMultiplexer) divideTrack(frames []testFrame, layout int) (packets []
 // writePES states the length modulo 2^16 if statesLength is true.
 func (m *rawMultiplexer) writePES(pid uint16, pes testPES, statesLength bool) {
 	data := []byte{0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0}
+	if pes.isAudio {
+		data[3] = 0xc0
+	}
 	if pes.hasTimestamp {
 		data[7], data[8] = 0x80, timestampSize
 		data = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(append(data, 0x21), uint16(pes.ticks>>14)|1), uint16(pes.ticks<<1)|1)
@@ -131,10 +134,10 @@ func (m *rawMultiplexer) writeRandomStream(t *testing.T) (frames []testFrame) {
 		packets := slices.Concat(videoPackets, m.divideTrack(audio, layouts[1]))
 		slices.SortStableFunc(packets, func(a, b testPES) int { return int(a.ticks - b.ticks) })
 		for _, pes := range packets {
-			if pes.isVideo {
-				m.writePES(pids[0], pes, statesLength)
-			} else {
+			if pes.isAudio {
 				m.writePES(pids[1], pes, true)
+			} else {
+				m.writePES(pids[0], pes, statesLength)
 			}
 		}
 		frames = slices.Concat(frames, pictures, audio)
@@ -158,6 +161,10 @@ func checkSubset(t *testing.T, frames []testFrame, packets []source.Packet) {
 func TestFramesDoNotDependOnPESBoundariesAndNoLossDamagesOne(t *testing.T) {
 	// In these, the first PES of a program ends inside a picture, and over maxInterleavedAudio follows it.
 	seeds := []uint64{1104, 2521, 3328, 3949}
+	// In these, a PES ends after the first byte of a picture that has no timestamp.
+	seeds = append(seeds, 4853, 8466, 8772)
+	// In these, only the program map is lost that gives the video's PID to the audio.
+	seeds = append(seeds, 26720, 27679)
 	for seed := range uint64(300) {
 		seeds = append(seeds, seed)
 	}
@@ -198,6 +205,46 @@ func TestFramesDoNotDependOnPESBoundariesAndNoLossDamagesOne(t *testing.T) {
 	}
 }
 
+func TestPicturesKeepTheirTimesWhereverAPESEndsInAStartCode(t *testing.T) {
+	const pictureCount, pictureSize = 8, 400
+	var data []byte
+	starts := []int{0}
+	for number := range pictureCount {
+		data = slices.Concat(data, []byte{0}, encodePicture(number, pictureSize))
+		starts = append(starts, len(data))
+	}
+	for name, test := range map[string]struct {
+		// Each PES has the timestamp of one of pictureNumbers, and ends at one of ends.
+		pictureNumbers []int
+		ends           func(distance int) []int
+		distances      []int
+	}{
+		"arbitrary boundaries": {[]int{0, 1, 2, 4, 6}, func(distance int) []int {
+			return []int{starts[0] + 100, starts[1] + 100, starts[3] + distance, starts[5] + distance, len(data)}
+		}, []int{1, 2, 3, 4, 5, 6}},
+		"boundaries at three-byte start codes": {[]int{0, 1, 2, 4, 7}, func(distance int) []int {
+			return []int{starts[1] + distance, starts[2] + distance, starts[4] + distance, starts[7] + distance, len(data)}
+		}, []int{0, 1}},
+	} {
+		for _, distance := range test.distances {
+			t.Run(fmt.Sprint(name, " ", distance), func(t *testing.T) {
+				multiplexer, start := &rawMultiplexer{counters: map[uint16]byte{}}, 0
+				multiplexer.writeTables(t, astits.PMTElementaryStream{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video})
+				for index, end := range test.ends(distance) {
+					multiplexer.writePES(videoPID, testPES{hasTimestamp: true, ticks: int64(test.pictureNumbers[index]) * pictureTicks, data: data[start:end]}, true)
+					start = end
+				}
+				packets, _, _ := demultiplex(multiplexer.output)
+				require.Len(t, packets, pictureCount)
+				for number, packet := range packets {
+					expected := media.TicksToDuration(int64(number)*pictureTicks+1<<timestampBits, media.VideoTimescale)
+					require.InDelta(t, expected, packet.DecodeTime, float64(10*time.Microsecond), "picture %d", number)
+				}
+			})
+		}
+	}
+}
+
 func TestLossOfWholePicturesIsReportedAndKeepsThePreviousOne(t *testing.T) {
 	multiplexer := &rawMultiplexer{counters: map[uint16]byte{}}
 	multiplexer.writeTables(t, astits.PMTElementaryStream{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video})
@@ -218,7 +265,7 @@ func TestPictureWithALengthDoesNotWaitForTheNextOne(t *testing.T) {
 	for number, size := range []int{9000, 1000, 3000} {
 		multiplexer.writePES(videoPID, testPES{hasTimestamp: true, ticks: int64(number) * pictureTicks, data: encodePicture(number, size)}, true)
 	}
-	multiplexer.writePES(audioPID, testPES{hasTimestamp: true, data: encodeAudioFrame(0, 10)}, true)
+	multiplexer.writePES(audioPID, testPES{isAudio: true, hasTimestamp: true, data: encodeAudioFrame(0, 10)}, true)
 	packets, _, _ := demultiplex(multiplexer.output)
 	require.Equal(t, 3, slices.IndexFunc(packets, func(packet source.Packet) bool { return !packet.IsVideo }))
 }

@@ -26,6 +26,7 @@ var (
 
 	errLostPackets = errors.New("the transport stream has lost packets; raise the encoder's SRT latency")
 	errPESHeader   = errors.New("a PES packet has no start code")
+	errStreamID    = errors.New("a PID has changed between audio and video without a new program map")
 	errPESLength   = errors.New("a PES packet is shorter than its length states")
 )
 
@@ -50,6 +51,8 @@ type elementaryStream struct {
 	// header is the incomplete header of a PES. isInPES is false while the stream waits for the start of one.
 	header  []byte
 	isInPES bool
+	// streamID is that of the latest PES, or 0.
+	streamID byte
 	// pesSize is the data of the current PES so far, and remainingSize what its length adds to that, or -1 without a true length.
 	pesSize, remainingSize int
 	// endsPES is true if the latest packet has padding, as only the last of a PES needs.
@@ -125,6 +128,12 @@ func (e *elementaryStream) readHeader(payload []byte) (data []byte) {
 		e.interrupt(errPESHeader)
 		return nil
 	}
+	// Packets of the other kind of media show that a program map is lost.
+	previousID := e.streamID
+	if e.streamID = pes[3]; previousID != 0 && isVideoStreamID(previousID) != isVideoStreamID(e.streamID) {
+		e.interrupt(errStreamID)
+		return nil
+	}
 	fields, data := pes[pesHeaderSize:][:pes[8]], pes[pesHeaderSize+int(pes[8]):]
 	e.pictures.previousPESSize, e.pesSize = e.pesSize, 0
 	e.remainingSize = max(pesPrefixSize+int(binary.BigEndian.Uint16(pes[4:]))-pesHeaderSize-len(fields), -1)
@@ -139,6 +148,9 @@ func (e *elementaryStream) readHeader(payload []byte) (data []byte) {
 	}
 	return data
 }
+
+// isVideoStreamID reports whether a PES with streamID has video (ISO 13818-1, table 2-22).
+func isVideoStreamID(streamID byte) bool { return streamID&0xf0 == 0xe0 }
 
 // takeTimestamp removes the timestamps up to offset, and returns the last of them.
 func (e *elementaryStream) takeTimestamp(offset int) (taken timestamp, found bool) {
