@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // startLossyRelay forwards the datagrams of one client to destination and back. It delays each by delay,
@@ -145,5 +148,32 @@ func TestRenditionThatStartsBetweenKeyframesIsRecordedWhole(t *testing.T) {
 	for _, clip := range []string{small, large} {
 		expected, _ := decodeFrames(t, clip)
 		assert.Empty(t, slices.DeleteFunc(expected, func(checksum string) bool { return slices.Contains(recorded, checksum) }), "pictures that no recording has")
+	}
+}
+
+func TestFifthRenditionThatStartsBetweenKeyframesIsRecordedWhole(t *testing.T) {
+	running := startIngestCluster(t)
+	channel := createChannel(t, running, "ch0", "east")
+	var clips []string
+	inputs, maps := []string{"-re"}, []string{"-map", "0:a"}
+	for number, size := range []string{"192x108", "160x90", "128x72", "96x54", "224x126"} {
+		duration, offset := "5", "0"
+		if number == media.MaxRenditions-1 {
+			duration, offset = "3.5", "1.5"
+		}
+		clips = append(clips, encodeClip(t, "30", "-t", duration, "-s", size))
+		inputs, maps = append(inputs, "-itsoffset", offset, "-i", clips[number]), append(maps, "-map", fmt.Sprint(number, ":v"))
+	}
+	runFFmpeg(t, slices.Concat(inputs, maps, []string{"-c", "copy", "-f", "mpegts", channel.SRTURLs[0]})...)
+	newAPIClient(t, running).waitForShowState("ch0", "ended")
+	var recorded, lastChecksums []string
+	for rank := range media.MaxRenditions {
+		checksums, _ := decodeFrames(t, downloadRecording(t, running, "ch0", "?rendition="+media.VideoTrack(rank).String()), "-autoscale", "0")
+		recorded, lastChecksums = append(recorded, checksums...), append(lastChecksums, checksums[len(checksums)-1])
+	}
+	for number, clip := range clips {
+		expected, _ := decodeFrames(t, clip)
+		assert.Equal(t, expected[len(expected)-1], lastChecksums[(number+1)%media.MaxRenditions], "the last picture of rendition %d is at its rank", number)
+		assert.Empty(t, slices.DeleteFunc(expected, func(checksum string) bool { return slices.Contains(recorded, checksum) }), "pictures of rendition %d that no recording has", number)
 	}
 }

@@ -10,17 +10,8 @@
 | Replay the displaced keyframe interval on its new track, 100 µs apart | All tracks could change at once, also with five renditions, but recordings would repeat pictures at wrong times |
 | Keep the order of arrival unless keyframes coincide | That is [LIVE-13](live-13-late-rendition.md) |
 
-**Cost.** Without coinciding keyframes the order is right after up to one interval for each rendition, instead of one. Five renditions leave no spare track, and still lose up to one interval.
+**Cost.** Without coinciding keyframes the order is right after up to one interval for each rendition, instead of one.
 
-**Five renditions (LOSS-30, open): order and completeness exclude each other.** A recording has five video tracks, each with one picture for an instant. While five sources send, every track must carry a different one, or a picture is lost. A source can enter a track only at its own keyframe, because its other pictures cannot be decoded there. Its former track must be entered by another source at that instant, or five sources would have four tracks. A lossless change is therefore a cycle of sources with coinciding keyframes. With equal intervals and different phases there is none, so the fifth source stays on `v4` for good, or something is lost.
-
-| Choice | Cost |
-|---|---|
-| **Exchange the tracks** | Once, at most one keyframe interval of each displaced rendition, at instants for which the other four are saved |
-| Keep the order of arrival | For the rest of the show, slow viewers step down to a higher bitrate |
-| Only record the fifth source | For the rest of the show, no viewer gets it, even if it is the best one |
-| A sixth track for recordings | A ninth track value. Track sets are one byte in entries and subscriptions, and a Start has eight numbers, so nodes and hosts of earlier releases could not take part |
-
-An encoder avoids the loss by declaring its renditions before the first frame, or by aligning their keyframes.
+Five renditions are [LOSS-30](loss-30-fifth-rendition.md).
 
 **Tests.** `TestLateRenditionsTakeTheirRanksAndLoseNoPicture` failed with "pictures of the width 480 that no track has". `TestRenditionThatStartsBetweenKeyframesIsRecordedWhole` has ffmpeg over SRT.

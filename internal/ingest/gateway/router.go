@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -14,20 +13,22 @@ const (
 	maxHandoverWait = 500 * time.Millisecond
 	// spareTrack records the pictures that no live track can carry during a handover.
 	spareTrack = media.Track(media.TrackCount - 1)
+	// minPictureDistance separates two pictures of a track whose sources give them the same or falling times.
+	minPictureDistance = 100 * time.Microsecond
 )
 
 // renditionRouter maps sources, which are an encoder's tracks with fixed numbers, to the tracks of the show. Each
 // source starts on the track with its number. A track changes its source at a keyframe of the new one, and has the
 // old one's frames until then, so it has no gap. It changes only if another track has the old one by then, so no
 // picture is lost. Sources whose keyframes do not coincide cannot exchange tracks that way, so one of them is
-// also recorded on spareTrack until it has its own. The zero value is ready to use.
+// also recorded on spareTrack until it has its own. Five sources leave no spare track: see placeSources.
+// The zero value is ready to use.
 type renditionRouter struct {
 	sources [media.TrackCount]routedSource
 	tracks  [media.TrackCount]routedTrack
-	// spared is the source that is recorded on spareTrack, or 0.
-	spared media.Track
-	// lead is the largest decode time of any source.
-	lead time.Duration
+	// lead is the largest decode time of any source, if hasFrames is true.
+	lead      time.Duration
+	hasFrames bool
 	// released has the frames for the caller to take, with their tracks.
 	released []configuredFrame
 }
@@ -37,14 +38,16 @@ type routedSource struct {
 	target media.Track
 	// queue has the frames that wait for those of the other sources, during a handover.
 	queue []configuredFrame
-	// lastDecodeTime is valid if hasFrames is true.
-	lastDecodeTime time.Duration
-	hasFrames      bool
+	// lastDecodeTime is valid if isExpected is true. Until hasFrames is, it is the router's lead at expectSource or setSource.
+	lastDecodeTime        time.Duration
+	isExpected, hasFrames bool
+	history               keyframeInterval
 }
 
 type routedTrack struct {
-	// source is 0 until the track has a live one.
+	// source is 0 while the track has none. Its frames are only recorded until isLive is true.
 	source media.Track
+	isLive bool
 	// lastDecodeTime is valid if hasFrames is true.
 	lastDecodeTime time.Duration
 	hasFrames      bool
@@ -54,29 +57,52 @@ func (t *routedTrack) accepts(frame configuredFrame) bool {
 	return !t.hasFrames || frame.DecodeTime > t.lastDecodeTime
 }
 
-// isRerouted reports whether track has, or is changing to, a source with another number.
+// isRerouted reports whether track has, is changing to or may get a source with another number.
 func (r *renditionRouter) isRerouted(track media.Track) bool {
-	return cmp.Or(r.tracks[track].source, track) != track || cmp.Or(r.sources[track].target, track) != track
+	startsLate := track.IsVideo() && r.hasFrames && !r.tracks[track].isLive
+	return startsLate || cmp.Or(r.tracks[track].source, track) != track || cmp.Or(r.sources[track].target, track) != track
+}
+
+// expectSource makes the other sources wait for the first frame of source, which has arrived but is not complete.
+func (r *renditionRouter) expectSource(source media.Track) {
+	if state := &r.sources[source]; !state.isExpected {
+		state.isExpected, state.lastDecodeTime = true, r.lead
+	}
 }
 
 // setSource starts a handover of track to source.
 func (r *renditionRouter) setSource(track, source media.Track) {
-	if r.sources[source].target = track; track == spareTrack {
-		r.spared = 0
+	state := &r.sources[source]
+	if state.target == 0 {
+		state.isExpected, state.lastDecodeTime = true, r.lead
 	}
+	state.target = track
 }
 
-// addFrame takes each frame of the source frame.Track in decode order.
+func (r *renditionRouter) hasSpare() bool { return !r.sources[spareTrack].isExpected }
+
+// isPlaced reports whether source is live on its target.
+func (r *renditionRouter) isPlaced(source media.Track) bool {
+	target := &r.tracks[r.sources[source].target]
+	return target.source == source && target.isLive
+}
+
+// addFrame takes each frame of the source frame.Track in decode order, after setSource has named it.
 func (r *renditionRouter) addFrame(frame configuredFrame) {
 	source := &r.sources[frame.Track]
 	if !frame.Track.IsVideo() {
 		r.released = append(r.released, frame)
 		return
 	}
-	if own := &r.tracks[frame.Track]; !source.hasFrames && own.source == 0 && own.accepts(frame) {
-		own.source = frame.Track
+	if !r.hasFrames {
+		r.lead, r.hasFrames = frame.DecodeTime, true
+		for index := range r.sources {
+			r.sources[index].lastDecodeTime = r.lead
+		}
 	}
-	source.target = cmp.Or(source.target, frame.Track)
+	if own := &r.tracks[frame.Track]; !source.hasFrames && own.source == 0 && own.accepts(frame) && r.hasSpare() {
+		own.source, own.isLive = frame.Track, true
+	}
 	source.queue, source.lastDecodeTime, source.hasFrames = append(source.queue, frame), frame.DecodeTime, true
 	r.lead = max(r.lead, frame.DecodeTime)
 	r.releaseQueues(false)
@@ -87,7 +113,7 @@ func (r *renditionRouter) flush() { r.releaseQueues(true) }
 
 func (r *renditionRouter) isSending(source media.Track) bool {
 	state := &r.sources[source]
-	return len(state.queue) > 0 || state.hasFrames && r.lead-state.lastDecodeTime <= maxHandoverWait
+	return len(state.queue) > 0 || state.isExpected && r.lead-state.lastDecodeTime <= maxHandoverWait
 }
 
 // mustWait reports whether a handover is in progress and the next frame of a source is unknown.
@@ -95,7 +121,7 @@ func (r *renditionRouter) mustWait() bool {
 	var isHandingOver, lacksFrame bool
 	for source := media.TrackVideo0; source <= spareTrack; source++ {
 		if r.isSending(source) {
-			isHandingOver = isHandingOver || r.tracks[r.sources[source].target].source != source
+			isHandingOver = isHandingOver || !r.isPlaced(source)
 			lacksFrame = lacksFrame || len(r.sources[source].queue) == 0
 		}
 	}
@@ -128,34 +154,56 @@ func (r *renditionRouter) releaseQueues(isFinal bool) {
 // handOverTracks gives each source that has a keyframe among frames, which are of one instant, its target if that loses no picture.
 func (r *renditionRouter) handOverTracks(frames []configuredFrame) {
 	var moving, blocked []media.Track
+	var uncarried []configuredFrame
 	for _, frame := range frames {
-		if target := r.tracks[r.sources[frame.Track].target]; !frame.Keyframe || target.source == frame.Track {
+		if !frame.Keyframe || r.isPlaced(frame.Track) {
 			continue
-		} else if target.accepts(frame) {
+		}
+		isCarried := r.isCarried(frame.Track, nil)
+		if !isCarried {
+			uncarried = append(uncarried, frame)
+		}
+		if r.tracks[r.sources[frame.Track].target].accepts(frame) {
 			moving = append(moving, frame.Track)
-		} else if !r.isCarried(frame.Track, nil) {
+		} else if !isCarried {
 			blocked = append(blocked, frame.Track)
 		}
 	}
-	// With five sources there is no spare track, and the displaced source waits for its keyframe on none.
-	hasSpare := r.sources[spareTrack].target == 0
-	displacesSource := func(source media.Track) bool {
-		displaced := r.tracks[r.sources[source].target].source
-		return displaced != 0 && r.isSending(displaced) && !r.isCarried(displaced, moving)
-	}
-	for index := slices.IndexFunc(moving, displacesSource); hasSpare && index >= 0; index = slices.IndexFunc(moving, displacesSource) {
+	displacesSource := func(source media.Track) bool { return r.findDisplaced(source, moving) != 0 }
+	for index := slices.IndexFunc(moving, displacesSource); index >= 0; index = slices.IndexFunc(moving, displacesSource) {
 		blocked = append(blocked, moving[index])
 		moving = slices.Delete(moving, index, index+1)
 	}
-	if slices.Contains(moving, r.spared) || !r.isSending(r.spared) {
-		r.spared = 0
+	if !r.hasSpare() && slices.ContainsFunc(uncarried, func(frame configuredFrame) bool { return !slices.Contains(moving, frame.Track) }) {
+		r.placeSources(uncarried)
+		return
 	}
 	for _, source := range moving {
-		r.tracks[r.sources[source].target].source = source
+		r.moveToTarget(source)
 	}
-	if hasSpare && r.spared == 0 && len(blocked) > 0 {
-		r.spared = blocked[max(slices.IndexFunc(blocked, func(source media.Track) bool { return !r.isCarried(source, nil) }), 0)]
+	// Sources that start together may arrive apart. Their next keyframes coincide, and a fifth may yet need spareTrack.
+	blocked = slices.DeleteFunc(blocked, func(source media.Track) bool { return r.tracks[source].source == source && !r.tracks[source].hasFrames })
+	if spare := &r.tracks[spareTrack]; r.hasSpare() && len(blocked) > 0 && !r.isSending(spare.source) {
+		spare.source = blocked[max(slices.IndexFunc(blocked, func(source media.Track) bool { return !r.isCarried(source, nil) }), 0)]
 	}
+}
+
+// findDisplaced returns the source that has no track once source and those of moving have taken their targets, or 0.
+func (r *renditionRouter) findDisplaced(source media.Track, moving []media.Track) media.Track {
+	if displaced := r.tracks[r.sources[source].target].source; r.isSending(displaced) && !r.isCarried(displaced, moving) {
+		return displaced
+	}
+	return 0
+}
+
+func (r *renditionRouter) moveToTarget(source media.Track) {
+	for index := range r.tracks {
+		if track := &r.tracks[index]; track.source == source && !track.isLive {
+			track.source = 0
+		}
+	}
+	target := &r.tracks[r.sources[source].target]
+	target.source, target.isLive = source, true
 }
 
 // isCarried reports whether a track has source once the sources of moving have taken their targets.
@@ -165,19 +213,29 @@ func (r *renditionRouter) isCarried(source media.Track, moving []media.Track) bo
 			return true
 		}
 	}
-	return source == r.spared || slices.Contains(moving, source)
+	return slices.Contains(moving, source)
 }
 
 func (r *renditionRouter) releaseFrame(frame configuredFrame) {
-	source, first := frame.Track, len(r.released)
-	for track := media.TrackVideo0; track <= spareTrack; track++ {
-		if frame.isSpare = track == spareTrack && source == r.spared; r.tracks[track].source != source && !frame.isSpare {
-			continue
-		} else if len(r.released) > first {
-			// The writer owns the data of each frame.
-			frame.Data = bytes.Clone(frame.Data)
-		}
-		frame.Track, r.tracks[track].lastDecodeTime, r.tracks[track].hasFrames = track, frame.DecodeTime, true
-		r.released = append(r.released, frame)
+	// A host with one rendition, which is the usual case, keeps no history.
+	if source := &r.sources[frame.Track]; r.sources[media.VideoTrack(1)].isExpected && !r.tracks[spareTrack].isLive {
+		source.history.addFrame(frame)
+	} else {
+		source.history = keyframeInterval{}
 	}
+	for track := media.TrackVideo0; track <= spareTrack; track++ {
+		if r.tracks[track].source == frame.Track {
+			r.writeFrame(track, frame)
+		}
+	}
+}
+
+func (r *renditionRouter) writeFrame(track media.Track, frame configuredFrame) {
+	state := &r.tracks[track]
+	if !state.accepts(frame) {
+		delay := state.lastDecodeTime + minPictureDistance - frame.DecodeTime
+		frame.DecodeTime, frame.CaptureTime = frame.DecodeTime+delay, frame.CaptureTime.Add(delay)
+	}
+	frame.Track, frame.isSpare, state.lastDecodeTime, state.hasFrames = track, !state.isLive, frame.DecodeTime, true
+	r.released = append(r.released, frame)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/media/bitstream"
+	"github.com/sobel-market/livedge/internal/protocol/fmp4"
 	"github.com/sobel-market/livedge/internal/protocol/rtmp"
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
@@ -25,29 +28,48 @@ type testRendition struct {
 }
 
 type writtenPicture struct {
-	width, index int
-	isKeyframe   bool
+	width, index           int
+	isKeyframe, isRecorded bool
+	// isDelayed is true if the picture's time is not that of its index.
+	isDelayed bool
 }
 
-// pictureWriter keeps the pictures of each track. It expects timestamps that start at 0.
+// encodeIndexedPicture returns a picture whose last two bytes are index.
+func encodeIndexedPicture(index int, isKeyframe bool) []byte {
+	header := deltaUnit[4:]
+	if isKeyframe {
+		header = keyframeUnit[4:]
+	}
+	return bitstream.AppendNALUnit(nil, append(slices.Clone(header), 0x80|byte(index>>7), 0x80|byte(index)))
+}
+
+// pictureWriter keeps the pictures of each track. It expects those of encodeIndexedPicture, and timestamps that start at 0.
 type pictureWriter struct {
 	recordingWriter
-	pictures [media.TrackCount][]writtenPicture
+	pictures    [media.TrackCount][]writtenPicture
+	decodeTimes [media.TrackCount]time.Duration
 }
 
-func (w *pictureWriter) WriteFrame(frame client.HostFrame) error {
-	index := int(frame.DecodeTime.Round(testPictureInterval) / testPictureInterval)
-	w.pictures[frame.Track] = append(w.pictures[frame.Track], writtenPicture{w.widths[frame.Track], index, frame.Keyframe})
+func (w *pictureWriter) addPicture(frame client.HostFrame, width int, isRecorded bool) error {
+	if len(w.pictures[frame.Track]) > 0 && frame.DecodeTime <= w.decodeTimes[frame.Track] {
+		return fmt.Errorf("decode time %s of track %s follows %s", frame.DecodeTime, frame.Track, w.decodeTimes[frame.Track])
+	}
+	index := int(frame.Data[len(frame.Data)-2]&0x7f)<<7 | int(frame.Data[len(frame.Data)-1]&0x7f)
+	isDelayed := (frame.DecodeTime - time.Duration(index)*testPictureInterval).Abs() > media.TimestampTolerance
+	w.pictures[frame.Track], w.decodeTimes[frame.Track] = append(w.pictures[frame.Track], writtenPicture{width, index, frame.Keyframe, isRecorded, isDelayed}), frame.DecodeTime
 	return nil
 }
 
-func (w *pictureWriter) RecordFrame(frame client.HostFrame, config client.TrackConfig) error {
-	// The slate's element is free for the pictures that are only recorded.
-	config.Track, frame.Track = media.TrackSlate, media.TrackSlate
-	return cmp.Or(w.Configure(config), w.WriteFrame(frame))
+func (w *pictureWriter) WriteFrame(frame client.HostFrame) error {
+	return w.addPicture(frame, w.widths[frame.Track], false)
 }
 
-// publishRenditions returns the pictures of each rendition's track, and then those that are only recorded. Each rendition has a keyframe every 25 pictures.
+func (w *pictureWriter) RecordFrame(frame client.HostFrame, config client.TrackConfig) error {
+	description, err := fmp4.Describe(config)
+	return cmp.Or(err, w.addPicture(frame, description.Width, true))
+}
+
+// publishRenditions returns the pictures of each video track. Each rendition has a keyframe every 25 pictures.
 func publishRenditions(t require.TestingT, renditions []testRendition) [][]writtenPicture {
 	type timedPacket struct {
 		packet    rtmp.Packet
@@ -57,10 +79,7 @@ func publishRenditions(t require.TestingT, renditions []testRendition) [][]writt
 	for trackID, source := range renditions {
 		for index := source.firstIndex; index < source.endIndex; index++ {
 			timestamp := time.Duration(index) * testPictureInterval
-			packet := rtmp.Packet{IsVideo: true, TrackID: uint8(trackID), Timestamp: uint32(timestamp.Milliseconds()), Data: slices.Clone(deltaUnit)}
-			if (index-source.firstIndex)%25 == 0 {
-				packet.Data = slices.Clone(keyframeUnit)
-			}
+			packet := rtmp.Packet{IsVideo: true, TrackID: uint8(trackID), Timestamp: uint32(timestamp.Milliseconds()), Data: encodeIndexedPicture(index, (index-source.firstIndex)%25 == 0)}
 			if index == source.firstIndex {
 				config := newConfigPacket(uint8(trackID), source.width)
 				config.Timestamp = packet.Timestamp
@@ -76,11 +95,16 @@ func publishRenditions(t require.TestingT, renditions []testRendition) [][]writt
 		require.NoError(t, converter.writeRTMPPacket(timed.packet, testStart.Add(timed.arrivesAt)))
 	}
 	require.NoError(t, converter.flush())
-	return append(slices.Clone(writer.pictures[media.TrackVideo0:][:len(renditions)]), writer.pictures[media.TrackSlate])
+	for track, pictures := range writer.pictures {
+		isLive := slices.ContainsFunc(pictures, func(picture writtenPicture) bool { return !picture.isRecorded })
+		require.Equal(t, isLive, writer.widths[track] != 0, "track %d is declared if and only if it has live pictures", track)
+	}
+	return writer.pictures[media.TrackVideo0:]
 }
 
-// requireContinuity checks that a track has one picture for each index, and changes its source only at keyframes.
+// requireContinuity checks that a track has one live picture for each index, and changes its source only at keyframes.
 func requireContinuity(t require.TestingT, pictures []writtenPicture) {
+	pictures = slices.DeleteFunc(slices.Clone(pictures), func(picture writtenPicture) bool { return picture.isRecorded })
 	for position := 1; position < len(pictures); position++ {
 		previous, picture := pictures[position-1], pictures[position]
 		if picture.index != previous.index+1 || picture.width != previous.width && !picture.isKeyframe {
@@ -89,54 +113,75 @@ func requireContinuity(t require.TestingT, pictures []writtenPicture) {
 	}
 }
 
+// requireAllPictures checks that tracks can be decoded and have each picture of renditions. It returns the number of delayed pictures.
+func requireAllPictures(t require.TestingT, tracks [][]writtenPicture, renditions []testRendition) (delayedCount int) {
+	written := map[[2]int]bool{}
+	for rank, pictures := range tracks {
+		for position, picture := range pictures {
+			if !picture.isKeyframe && (position == 0 || pictures[position-1].width != picture.width || pictures[position-1].index+1 != picture.index) {
+				require.Fail(t, "a picture cannot be decoded", "%+v of track %d", picture, rank)
+			}
+			if written[[2]int{picture.width, picture.index}] = true; picture.isDelayed {
+				delayedCount++
+			}
+		}
+	}
+	for _, source := range renditions {
+		for index := source.firstIndex; index < source.endIndex; index++ {
+			if !written[[2]int{source.width, index}] {
+				require.Fail(t, "no track has a picture", "index %d of the width %d", index, source.width)
+			}
+		}
+	}
+	return delayedCount
+}
+
+// requireRanks checks that the pictures from firstIndex on are live, and on the tracks of their ranks by width.
+func requireRanks(t require.TestingT, tracks [][]writtenPicture, renditions []testRendition, firstIndex int) {
+	ranked := slices.SortedFunc(slices.Values(renditions), func(a, b testRendition) int { return b.width - a.width })
+	for rank, pictures := range tracks {
+		for _, picture := range pictures {
+			if picture.index >= firstIndex && (rank >= len(ranked) || picture.isRecorded || picture.width != ranked[rank].width) {
+				require.Fail(t, "a picture is not at its rank", "track %d has %+v of %+v", rank, picture, ranked)
+			}
+		}
+		if rank < len(ranked) {
+			require.Equal(t, ranked[rank].endIndex-1, pictures[len(pictures)-1].index)
+		}
+	}
+}
+
+var testWidths = []int{1280, 960, 640, 480, 320}
+
 func TestLateRenditionsTakeTheirRanksAndLoseNoPicture(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
-		const endIndex, lastStart = 400, 150
+		const endIndex, lastStart, maxLag = 400, 150, 400 * time.Millisecond
 		hasAlignedKeyframes := rapid.Bool().Draw(t, "aligned keyframes")
-		widths := rapid.Permutation([]int{1280, 960, 640, 480, 320}).Draw(t, "widths")[:rapid.IntRange(2, media.MaxRenditions).Draw(t, "count")]
+		widths := rapid.Permutation(testWidths).Draw(t, "widths")[:rapid.IntRange(2, media.MaxRenditions).Draw(t, "count")]
 		renditions := []testRendition{{width: widths[0], endIndex: endIndex}}
 		for _, width := range widths[1:] {
 			firstIndex := rapid.IntRange(25, lastStart).Draw(t, "first index")
 			if hasAlignedKeyframes {
 				firstIndex -= firstIndex % 25
 			}
-			renditions = append(renditions, testRendition{width, firstIndex, endIndex, time.Duration(rapid.IntRange(0, 400).Draw(t, "lag")) * time.Millisecond})
+			renditions = append(renditions, testRendition{width, firstIndex, endIndex, time.Duration(rapid.Int64Range(0, maxLag.Milliseconds()).Draw(t, "lag")) * time.Millisecond})
 		}
 		tracks := publishRenditions(t, renditions)
-		slices.SortFunc(widths, func(a, b int) int { return b - a })
+		delayedCount := requireAllPictures(t, tracks, renditions)
+		if len(renditions) == media.MaxRenditions && (!hasAlignedKeyframes || delayedCount > 0) {
+			// Five renditions exchange tracks only at coinciding keyframes, and the fifth may find its track used for as long as it lags.
+			require.LessOrEqual(t, delayedCount, int(maxLag/testPictureInterval)+1)
+			return
+		}
 		// Unless keyframes coincide, the tracks change one after another.
 		orderedIndex := lastStart + 25 + 10
 		if !hasAlignedKeyframes {
 			orderedIndex += 25 * len(renditions)
 		}
-		written := map[[2]int]bool{}
-		for rank, pictures := range tracks {
-			for position, picture := range pictures {
-				isDecodable := picture.isKeyframe || position > 0 && pictures[position-1].width == picture.width && pictures[position-1].index+1 == picture.index
-				if !isDecodable {
-					t.Fatalf("picture %+v of track %d cannot be decoded", picture, rank)
-				}
-				if written[[2]int{picture.width, picture.index}] = true; picture.index >= orderedIndex && (rank == len(widths) || picture.width != widths[rank]) {
-					t.Fatalf("track %d has %+v, expected the widths %v", rank, picture, widths)
-				}
-			}
-			if rank < len(widths) {
-				requireContinuity(t, pictures)
-				require.Equal(t, endIndex-1, pictures[len(pictures)-1].index)
-			}
-		}
-		for _, source := range renditions {
-			lostCount := 0
-			for index := source.firstIndex; index < endIndex; index++ {
-				if !written[[2]int{source.width, index}] {
-					lostCount++
-				}
-			}
-			maxLostCount := 0
-			if len(renditions) == media.MaxRenditions {
-				maxLostCount = 25 * (len(renditions) - 1) // No track is spare.
-			}
-			require.LessOrEqual(t, lostCount, maxLostCount, "pictures of the width %d that no track has", source.width)
+		requireRanks(t, tracks, renditions, orderedIndex)
+		require.Zero(t, delayedCount)
+		for _, pictures := range tracks {
+			requireContinuity(t, pictures)
 		}
 	})
 }
@@ -149,7 +194,7 @@ func TestHandoverAtAlignedKeyframesLosesNoPicture(t *testing.T) {
 			written[picture] = true
 		}
 		require.Len(t, written, 150+100, "lags %v", lags)
-		require.Empty(t, tracks[2], "spareTrack with lags %v", lags)
+		require.Empty(t, tracks[spareTrack.Rendition()], "spareTrack with lags %v", lags)
 		require.Equal(t, []int{1280, 320}, []int{tracks[0][100].width, tracks[1][50].width})
 	}
 }
@@ -160,18 +205,46 @@ func TestTrackContinuesIfItsNextSourceStops(t *testing.T) {
 	require.Len(t, tracks[0], 150)
 }
 
+// listLateRenditions returns five renditions. The last lateCount of widths start at lateIndex, and are lag late.
+func listLateRenditions(widths []int, lateCount, lateIndex int, lag time.Duration) (renditions []testRendition) {
+	for position, width := range widths {
+		if renditions = append(renditions, testRendition{width: width, endIndex: 200}); position >= len(widths)-lateCount {
+			renditions[position].firstIndex, renditions[position].lag = lateIndex, lag
+		}
+	}
+	return renditions
+}
+
 func TestFifthRenditionBetweenKeyframesLosesNoPicture(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-30", func(t *testing.T) {
-		const endIndex, lateIndex = 200, 60
-		renditions := []testRendition{{width: 1280, firstIndex: lateIndex, endIndex: endIndex}}
-		for _, width := range []int{960, 640, 480, 320} {
-			renditions = append(renditions, testRendition{width: width, endIndex: endIndex})
-		}
-		written := map[[2]int]bool{}
-		for _, picture := range slices.Concat(publishRenditions(t, renditions)...) {
-			written[[2]int{picture.width, picture.index}] = true
-		}
-		require.Equal(t, len(renditions)*endIndex-lateIndex, len(written), "pictures that some track has")
+	property.Check(t, func(t *rapid.T) {
+		lateIndex := rapid.IntRange(25, 75).Draw(t, "late index")
+		renditions := listLateRenditions(rapid.Permutation(testWidths).Draw(t, "widths"), rapid.IntRange(1, 3).Draw(t, "late count"), lateIndex, 0)
+		renditions = rapid.Permutation(renditions).Draw(t, "order of packets")
+		tracks := publishRenditions(t, renditions)
+		require.Zero(t, requireAllPictures(t, tracks, renditions))
+		requireRanks(t, tracks, renditions, lateIndex+2*25)
+	})
+}
+
+func TestFifthRenditionThatLagsIsRecordedAndViewersKeepOrderedRenditions(t *testing.T) {
+	renditions := listLateRenditions([]int{960, 640, 480, 320, 1280}, 1, 60, 300*time.Millisecond)
+	tracks := publishRenditions(t, renditions)
+	require.Zero(t, requireAllPictures(t, tracks, renditions))
+	requireRanks(t, tracks[:4], renditions[:4], 0)
+	require.False(t, slices.ContainsFunc(tracks[4], func(picture writtenPicture) bool { return !picture.isRecorded }))
+}
+
+func TestFifthRenditionThatLagsBetweenKeyframesBecomesLive(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-13", func(t *testing.T) {
+		renditions := listLateRenditions([]int{960, 640, 480, 320, 1280}, 1, 60, 300*time.Millisecond)
+		requireRanks(t, publishRenditions(t, renditions), renditions, 190)
+	})
+}
+
+func TestFifthRenditionThatStartsDuringAHandoverKeepsItsTimes(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		renditions := []testRendition{{960, 0, 200, 0}, {640, 0, 200, 0}, {480, 0, 200, 0}, {1280, 40, 200, 0}, {320, 60, 200, 300 * time.Millisecond}}
+		require.Zero(t, requireAllPictures(t, publishRenditions(t, renditions), renditions), "delayed pictures")
 	})
 }
 
@@ -190,10 +263,7 @@ func TestRenditionsThatChangeSizeTakeTheirNewRanks(t *testing.T) {
 		for index := range endIndex {
 			timestamp := time.Duration(index) * testPictureInterval
 			for trackID, width := range test.after {
-				packets := []rtmp.Packet{{IsVideo: true, TrackID: uint8(trackID), Data: slices.Clone(deltaUnit)}}
-				if index%25 == 0 {
-					packets[0].Data = slices.Clone(keyframeUnit)
-				}
+				packets := []rtmp.Packet{{IsVideo: true, TrackID: uint8(trackID), Data: encodeIndexedPicture(index, index%25 == 0)}}
 				if index == changeIndex {
 					packets = slices.Insert(packets, 0, newConfigPacket(uint8(trackID), width))
 				}

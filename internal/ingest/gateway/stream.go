@@ -229,6 +229,9 @@ func (s *stream) writeVideo(packet source.Packet) error {
 	if err := s.renditions[rank].assembler.addPacket(packet); err != nil || !s.isRanked {
 		return err
 	}
+	if s.renditions[rank].assembler.open != nil {
+		s.output.router.expectSource(media.VideoTrack(rank))
+	}
 	return s.writePictures(rank)
 }
 
