@@ -51,9 +51,9 @@ The core tester, a model, lost the origin's site while the third replica's disk 
 
 **Tests.** `TestLatePartSurvivesTwoConcurrentRestarts` required the part to be saved, which contradicts `TestSealedStreamSavesNoPartThatMayHaveHadOtherContent`. It now requires the bytes on every replica, after three kinds of restart and again after the loss of the origin. `TestLatePartOfASealedGenerationIsReadAsUnsaved` and `TestUnsavedPartIsInTheFileAndNotInTheManifest` are new.
 
-## Still open
+## A lone replica served an entry that was then lost
 
-The API can read an unacknowledged entry or late part from a lone replica. If that disk fails while the origin restarts, the URL answers 503. `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk` is an expected failure.
+The API could read an unacknowledged entry from a lone replica. If that disk failed while the origin restarted, the entry was gone. The first attempts failed, and the last section has the fix.
 
 | Attempt | Result |
 |---|---|
@@ -62,7 +62,7 @@ The API can read an unacknowledged entry or late part from a lone replica. If th
 | Acknowledge the host only once a follower has flushed that it knows of the second mark | Not built. It adds a round trip and a write to every part, and the other follower still cannot tell |
 | Save the origin's tentative entry after the seal | Not built. The disks are the same if the followers saved another entry there and both lost it, so a URL could get a second content |
 
-**Why no fix keeps the other guarantees.** The lone follower either serves its last entry or does not.
+**Why no fix is free.** The lone follower either serves its last entry or does not.
 
 - It must serve it. Parts on any running replica are served while two replicas are down. The origin may have received the follower's last message and acknowledged the host, and the follower's state is the same either way. More round trips only move that last message.
 - The entry then cannot be restored. Once the follower's disk is empty, the origin's tentative copy is all that remains. The three disks are the same if a later epoch saved another entry there and the origin returned on an old disk. Serving the copy would give that URL a second content.
@@ -73,4 +73,23 @@ A replica that reaches no peer cannot know whether it has the only mark of an en
 
 The list of unconfirmed slots is not stored, so after a restart a replica treats the end of its log as provisional until the log advances, and all of it until its repair. Storing the list would cost a write for each entry. The reader asks the other replicas first, so the mark appears only if none has the slot, and such a read takes 400 ms longer.
 
-**Tests.** `TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk`, and `TestReadIsProvisionalOnlyWhileOneDiskIsKnownToHaveIt` with real links and disks.
+## The lone replica now withholds it
+
+The mark was only a warning. Of the two promises that exclude each other, the one that is given up is availability with two replicas down, which is beyond the fault model, and ends when either returns or is replaced.
+
+**Fix.** A replica serves an entry, and the parts of its index, only once it knows that another disk marks that entry or a later one. Such a mark and the origin's tentative chain restore the entries before it. Three things keep this from failing as the earlier attempts did:
+
+- Only entries need the second mark. Video outlasts a seal, so a full third disk still withholds none for good.
+- A restart forgets only the last 40 entries. Any peer's answer to the catch-up confirms them, and otherwise the replica asks a peer to copy its last entry. That also works while both survivors of a site loss are catching up.
+- A reader no longer takes two answers of "absent" for final while a third replica withholds the slot. That was why the data directories of earlier releases could not be read.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| A follower that has not restarted vouches that no later epoch exists, and the origin's tentative entry is saved after the seal | It needs a registry read before the repair ends, and leaves the loss if the surviving replica is the origin or all three restart |
+| Keep the tentative entry for recordings only | Replicas can hold different chains, and a lost entry may have used the same event sequence |
+
+**Cost.** With two replicas down, the third answers 503 for the entries of the last round trip, which a host may have been acknowledged for, and after its own restart for its last 40 entries (8 s). So does a replica whose only live peer can write no entry. The bound of 40 assumes that an origin resigns before that many entries are unacknowledged, which it does after 2 s unless it is starved.
+
+**Left.** A late video part that one disk marks is still served as provisional. After that disk's loss and a seal, its URL answers 503, and its frames stay in the recording.
+
+**Tests.** `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`, `TestLoneReplicaServesEachConfirmedEntry`, `TestEntryOnOneDiskIsServedAfterTheOriginsLossAndAnyRestarts` and `TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart`. The simulations now count every entry that a reader could get as confirmed, and require that no saved slot stays withheld. That found a first version which withheld video for ever if its entry was lost.

@@ -195,6 +195,7 @@ func TestLostReplicaIsReplaced(t *testing.T) {
 	f.waitForReplicas("a", "d", "c")
 	f.cluster.Stop("c")
 	f.publish(origin, 5)
+	f.waitUntilConfirmed("d", media.PartKey{Channel: testChannel, Index: media.FirstIndex(1) + 54})
 	f.cluster.Stop("a")
 	f.requireSavedPartsReadBack()
 }

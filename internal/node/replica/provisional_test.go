@@ -1,39 +1,56 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
-func TestReadIsProvisionalOnlyWhileOneDiskIsKnownToHaveIt(t *testing.T) {
+// waitUntilConfirmed waits until the node called name knows of a second mark of the entry at key.
+func (f *fixture) waitUntilConfirmed(name string, key media.PartKey) {
+	f.Helper()
+	f.waitUntil(func() bool {
+		isWithheld, _ := f.services[name].getConfirmation(key)
+		return !isWithheld && f.services[name].readSaved(key).Payload != nil
+	})
+}
+
+func TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil, "a", "b", "c")
-	f.publish(f.acquire("a"), 3)
-	key := media.PartKey{Channel: testChannel, Index: media.FirstIndex(1) + 2}
-	readEntry := func() bool {
+	f.publish(f.acquire("a"), replication.LiveWindow+1)
+	first := media.PartKey{Channel: testChannel, Index: media.FirstIndex(1)}
+	last := media.PartKey{Channel: testChannel, Index: first.Index + replication.LiveWindow}
+	readEntry := func(key media.PartKey) bool {
 		ctx, isProvisional := WatchProvisional(t.Context())
 		_, err := f.reader.ReadPart(ctx, key)
 		require.NoError(t, err)
 		return isProvisional()
 	}
-	f.waitUntil(func() bool {
-		_, _, isOnB := f.services["b"].store.Describe(key)
-		_, _, isOnC := f.services["c"].store.Describe(key)
-		return isOnB && isOnC
-	})
-	require.False(t, readEntry())
+	for _, name := range []string{"b", "c"} {
+		f.waitUntilConfirmed(name, first)
+		f.waitUntilConfirmed(name, last)
+	}
+	require.False(t, readEntry(last))
 
 	f.cluster.Stop("a")
 	f.cluster.Stop("c")
 	f.restart("b")
-	require.True(t, readEntry(), "a restart forgets which entries were confirmed")
+	require.True(t, readEntry(first), "a restart forgets which slots were confirmed")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := f.reader.ReadPart(ctx, last)
+	require.ErrorIs(t, err, ErrUnknown)
 
 	f.restart("c")
-	f.waitUntil(func() bool { return !readEntry() })
+	f.waitUntilConfirmed("b", last)
+	f.waitUntil(func() bool { return !readEntry(first) && !readEntry(last) })
 }
 
 func TestTentativeBacklogRecordOfASealedStreamIsSaved(t *testing.T) {

@@ -226,7 +226,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	absentCounts, lostCounts, isLost := map[uint64]int{}, map[uint64]int{}, false
 	expiredCounts, isRemoved := map[uint64]int{}, false
 	var unsaved, provisional [][]byte
-	isUnproven, isLostOrExpired := false, false
+	isUnproven, isLostOrExpired, isWithheld := false, false, false
 	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
 		select {
 		case <-hedge:
@@ -247,7 +247,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 			} else if len(answer.payloads) > 0 {
 				return answer.payloads, nil
 			}
-			if provisional != nil {
+			if isWithheld = isWithheld || answer.state == replication.SlotSaved; provisional != nil || isWithheld {
 				continue
 			}
 			switch answer.state {
@@ -278,6 +278,8 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 		return reportProvisional(ctx, provisional), nil
 	} else if isRemoved {
 		return nil, ErrRemoved
+	} else if isWithheld {
+		return nil, ErrUnknown
 	}
 	// A replica that has lost the slot does not know whether another has got it back since.
 	if isLost && unsaved != nil {

@@ -264,6 +264,9 @@ func (s *stream) handleState(from *peer, message *Message) {
 	if message.hasFlag(flagAmbiguous) && message.config.Version == s.config.Version && !slices.Contains(s.sealedPeers, from) {
 		s.sealedPeers = append(s.sealedPeers, from)
 	}
+	if len(message.Records) > 0 && message.Records[0].Saved && s.hasOtherReplicaIndex(from) {
+		s.confirmEntry(message.Records[0].Slot)
+	}
 	state := s.catchUp
 	if state == nil || message.nonce != state.nonce || !s.mergeAll(message.Records) {
 		return

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -21,7 +22,7 @@ type checker struct {
 	flushedBy map[uint64]uint8
 	// saved has the announced content of each slot.
 	saved map[Slot]uint64
-	// confirmed has the slots that relays or the host were told of.
+	// confirmed has the slots that relays or the host were told of, and the entries that a reader could get.
 	confirmed map[Slot]bool
 	// unmarked has the saved slots of which a loss left at most tentative copies.
 	unmarked map[Slot]bool
@@ -69,6 +70,19 @@ func (s *simulation) checkAnnouncement(node *simulatedNode, record *Record) {
 		s.fail("%s announced %v, which was appended after a new generation could start", node.name, record.Slot)
 	}
 	s.hasProgressAfterFaults = s.hasProgressAfterFaults || record.IsEntry() && part.at > faultPeriod+3*time.Second
+}
+
+// noteServedEntry counts the last entry that node would give to a reader as confirmed.
+func (s *simulation) noteServedEntry(node *simulatedNode) {
+	if node.machine == nil || node.machine.streams[simulatedStream] == nil {
+		return
+	}
+	for _, record := range slices.Backward(node.machine.streams[simulatedStream].log.recent) {
+		if node.isServing(record.Slot) {
+			s.confirmed[record.Slot], s.saved[record.Slot] = true, cmp.Or(s.saved[record.Slot], record.Hash)
+			return
+		}
+	}
 }
 
 func (s *simulation) hasSavedCopyOnReplica(slot Slot) bool {
@@ -186,6 +200,9 @@ func (s *simulation) findObstacle() string {
 			}
 			switch {
 			case counts[SlotSaved] == len(s.config.Replicas):
+				if !slices.ContainsFunc(s.config.Replicas, func(name string) bool { return s.findNode(name).isServing(slot) }) {
+					return fmt.Sprintf("every replica withholds the saved slot %v: %s", slot, s.describeSlot(slot))
+				}
 			case counts[SlotSaved] > 0 || slot == saved && !s.mayBeGone(slot):
 				return fmt.Sprintf("a replica lacks the saved slot %v: %s", slot, s.describeSlot(slot))
 			case counts[SlotLost] < 2 && (counts[SlotAbsent] < 2 || counts[SlotUnknown] > 0 && !s.mayBeGone(Slot{Index: slot.Index})):

@@ -22,6 +22,11 @@ type confirmationState struct {
 	markedElsewhere slotMap[uint64]
 	// hasConfirmedTop is true once this process has confirmed an entry at the end of the log. A restart forgets which slots were unconfirmed.
 	hasConfirmedTop bool
+	// confirmedEnd follows the last entry that another disk is known to mark. That mark and the origin's
+	// tentative copies restore the entries before it. A restart sets it back to the start of the live window.
+	confirmedEnd uint64
+	// topRequestAt is when the peers are next asked about a top from before the restart.
+	topRequestAt time.Duration
 }
 
 type unconfirmedRecord struct {
@@ -53,7 +58,15 @@ func (s *stream) onMarked(record Record) {
 	}
 }
 
+// confirmEntry notes that the disk of another replica index marks slot, which may be on any track.
+func (s *stream) confirmEntry(slot Slot) {
+	if slot.IsEntry() {
+		s.confirmedEnd = max(s.confirmedEnd, slot.Index+1)
+	}
+}
+
 func (s *stream) announceConfirmed(record Record) {
+	s.confirmEntry(record.Slot)
 	s.hasConfirmedTop = s.hasConfirmedTop || record.IsEntry() && record.Index+LiveWindow >= s.log.getNextIndex() && !record.IsCopy
 	if s.log.isLive(record.Index) {
 		s.machine.effects.OnSaved(s.id, record)
@@ -73,6 +86,9 @@ func (s *stream) handleMarked(from *peer, message *Message) {
 			s.announceConfirmed(waiting.Record)
 		}
 		if s.log.isSaved(slot) {
+			if isSecondMark {
+				s.confirmEntry(slot)
+			}
 			if listsMarked {
 				marked = append(marked, slot)
 			}
@@ -102,8 +118,23 @@ func (s *stream) reportSavedElsewhere(slot Slot) {
 	}
 }
 
+// requestTopConfirmation asks the peers to mark a top from before the restart that no catch-up has confirmed.
+func (s *stream) requestTopConfirmation() {
+	top := Slot{Index: s.log.getNextIndex() - 1}
+	if top.Index < s.confirmedEnd || !s.member || s.machine.now < s.topRequestAt || !s.log.isSaved(top) || s.unconfirmed.get(top) != nil || s.isIsolated() {
+		return
+	}
+	delay := s.getQuorumRoundTrip() + confirmationTimeout
+	if s.topRequestAt != 0 {
+		s.broadcast(Message{kind: typeMarked, flags: flagIncomplete | flagLost, slots: []Slot{top}})
+		delay = confirmationRetryInterval
+	}
+	s.topRequestAt = s.machine.now + delay
+}
+
 // requestConfirmations asks the peers about the slots whose typeMarked is overdue.
 func (s *stream) requestConfirmations() {
+	s.requestTopConfirmation()
 	if s.markedElsewhere.len()+s.unconfirmed.len() == 0 {
 		return
 	}
@@ -147,9 +178,16 @@ func (m *Machine) IsProvisional(id StreamID, slot Slot) bool {
 	return m.IsUnconfirmed(id, slot) || s != nil && !s.hasConfirmedTop && (s.log.isLive(slot.Index) || !s.isRepaired())
 }
 
-// IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A silent origin may have
-// acknowledged its host, so the wait ends if no peer answers, or if the one that does has not copied the slot on request.
+// IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A seal discards a tentative
+// entry with its parts, so those wait for the entry's second mark however long it takes. The frames of a tentative
+// part outlast a seal, so its own wait ends if no peer answers, or if the one that does has not copied it on request.
 func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	s := m.streams[id]
+	if s == nil {
+		return false
+	}
+	if entry := (Slot{Index: slot.Index}); m.IsUnconfirmed(id, entry) || slot.Index >= s.confirmedEnd && (slot == entry || s.log.isSaved(entry)) {
+		return true
+	}
 	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed.get(slot).copyRequestCount < 2
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // saveOnOneDisk returns a slot that b has marked as saved, that a holds as tentative, and that c lacks.
@@ -39,15 +38,14 @@ func TestSlotOnOneDiskIsConfirmedOnlyOnceASecondDiskMarksIt(t *testing.T) {
 }
 
 // requireSurvivalOfServedSlot restarts b alone with the only mark of slot, and then with an empty disk.
-// A slot that b has served as provisional need survive only if isDetermined.
-func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot, isDetermined bool) {
+func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot) {
 	follower := s.findNode("b")
 	s.findNode("a").crash(time.Second)
 	s.partitionNodes(s.now+time.Second, "c")
 	follower.crash(time.Millisecond)
 	s.advance(100 * time.Millisecond)
-	require.True(t, follower.isServing(slot))
-	wasServed := isDetermined || !follower.machine.IsProvisional(simulatedStream, slot)
+	require.True(t, follower.hasSavedCopy(slot))
+	wasServed := follower.isServing(slot)
 	follower.crash(time.Second)
 	follower.disk = [2][]Write{}
 	s.advance(20 * time.Second)
@@ -56,26 +54,54 @@ func (s *simulation) requireSurvivalOfServedSlot(t *testing.T, slot Slot, isDete
 
 func TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
 	s := startQuietStream(t)
-	s.requireSurvivalOfServedSlot(t, s.saveOnOneDisk(), true)
+	slot := s.saveOnOneDisk()
+	s.requireSurvivalOfServedSlot(t, slot)
+	require.True(t, s.findNode("b").isServing(slot))
 }
 
-func TestEntryThatALoneReplicaServedIsProvisionalOrSurvivesTheLossOfItsDisk(t *testing.T) {
-	checkEntryOfLoneReplica(t, false)
-}
-
-func TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-9", func(t *testing.T) { checkEntryOfLoneReplica(t, true) })
-}
-
-func checkEntryOfLoneReplica(t *testing.T, isDetermined bool) {
-	s := startQuietStream(t)
+// saveEntryOnOneDisk is saveOnOneDisk for the next entry.
+func (s *simulation) saveEntryOnOneDisk() Slot {
 	s.advance(150 * time.Millisecond)
-	require.False(t, s.findNode("b").machine.IsProvisional(simulatedStream, s.getStatus("b").Top.Slot))
 	slot, until := Slot{Index: s.getStatus("a").NextIndex}, s.now+200*time.Millisecond
 	s.findNode("b").links["a"].cutUntil = until
 	s.partitionNodes(until, "c")
 	s.advance(150 * time.Millisecond)
-	s.requireSurvivalOfServedSlot(t, slot, isDetermined)
+	return slot
+}
+
+func TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk(t *testing.T) {
+	s := startQuietStream(t)
+	s.requireSurvivalOfServedSlot(t, s.saveEntryOnOneDisk())
+}
+
+func TestLoneReplicaServesEachConfirmedEntry(t *testing.T) {
+	s := startQuietStream(t)
+	s.advance(20 * time.Second)
+	slot, follower := s.saveEntryOnOneDisk(), s.findNode("b")
+	s.findNode("a").crash(time.Hour)
+	s.findNode("c").crash(time.Hour)
+	s.advance(10 * time.Second)
+	require.False(t, follower.isServing(slot))
+	require.True(t, follower.isServing(Slot{Index: slot.Index - 1}))
+
+	follower.crash(time.Millisecond)
+	s.advance(10 * time.Second)
+	require.False(t, follower.isServing(slot))
+	require.True(t, follower.isServing(Slot{Index: s.getStatus("b").NextIndex - 1 - LiveWindow}))
+}
+
+func TestEntryOnOneDiskIsServedAfterTheOriginsLossAndAnyRestarts(t *testing.T) {
+	for _, restarted := range [][]string{nil, {"b"}, {"c"}, {"b", "c"}} {
+		s := startQuietStream(t)
+		slot := s.saveEntryOnOneDisk()
+		s.findNode("a").crash(time.Hour)
+		for _, name := range restarted {
+			s.findNode(name).crash(time.Millisecond)
+		}
+		s.advance(3 * time.Second)
+		require.True(t, s.findNode("c").hasSavedCopy(slot), restarted)
+		require.True(t, s.findNode("b").isServing(slot), restarted)
+	}
 }
 
 func TestMarksOfAPredecessorAndItsSuccessorConfirmNothing(t *testing.T) {

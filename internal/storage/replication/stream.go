@@ -388,6 +388,7 @@ func (s *stream) loadTail(load func(media.PartKey) []byte) {
 		isLoaded(&s.log.pending.get(slot).Record)
 	}
 	restored := s.log.recent
+	s.confirmedEnd = max(s.log.getNextIndex(), LiveWindow) - LiveWindow
 	s.log.setRecent(nil)
 	for _, record := range restored {
 		if isLoaded(&record) {
