@@ -190,7 +190,7 @@ paths:
           description: The part's canonical bytes, the same as at an edge. The index in an acknowledgement of late frames gives one fragment for each run of consecutive frames, with the publisher's timestamps.
           headers: &provisionalHeader
             Livedge-Provisional:
-              description: Present if only one disk is known to hold some of the content as saved, so that it can be lost with that disk.
+              description: Present if only one disk is known to hold a part as saved, or the file can gain frames although its range is over.
               schema: {type: string, enum: ["true"]}
           content: {video/iso.segment: {}}
         default: {$ref: "#/components/responses/Error"}
@@ -212,7 +212,7 @@ paths:
       - {name: from, in: query, description: The default is the oldest retained part., schema: {$ref: "#/components/schemas/Time"}}
       - {name: to, in: query, description: The default is now., schema: {$ref: "#/components/schemas/Time"}}
       - {name: rendition, in: query, description: The default is v0., schema: {$ref: "#/components/schemas/Track"}}
-      - {name: absent_parts, in: query, description: "The field of an earlier recording.json. The file leaves these parts out, so it has the earlier checksum.", schema: {type: string}}
+      - {name: absent_parts, in: query, description: "The field of an earlier recording.json. The file leaves these parts out, so it has the earlier checksum. The value none adds the frames that a lost node has returned since the file was final.", schema: {type: string}}
     get:
       summary: Export saved media as one fragmented MP4 file
       description: A node that is serving 24 recordings answers 429.
@@ -621,7 +621,7 @@ components:
         sha256: {type: string}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         provisional: {type: boolean, description: "Present if only one disk is known to hold some of the content as saved, so that it can be lost with that disk."}
-        absent_parts: {type: string, description: "Present if the file lacks parts that a returning node may still supply. Keep it with sha256, and pass it as the parameter to repeat this file."}
+        absent_parts: {type: string, description: "Present if the file lacks parts that a returning node may supply, or frames that one has supplied. Pass it as the parameter to repeat this file."}
         audio_format_changes: {type: array, items: {$ref: "#/components/schemas/Time"}}
         gaps:
           type: array

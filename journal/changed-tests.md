@@ -155,3 +155,13 @@ The tester of the speed work, a model, read the first six.
 | `TestDeletionThatWaitsForUnsavedFramesMakesTheChannelPrivate` | Removed with the 503 that it required. `TestChannelWithUnsavedFramesCanBeDeleted` checks that the channel is ended and private | No second reader |
 | `TestGatewayKeepsItsBacklogWhenTheEncoderRestarts`, `TestReplacedPublisherSavesItsBacklog`, `TestArchiveDirectoryThatIsNotMountedTakesNoFile` | More encoders, more assertions, and a second node whose first writes are retried until its link is up | No second reader |
 | Fixtures, simulations and planted bugs of replicas, replication, streaming, distribution, ingest and the publisher | They follow new signatures. The replicas' fixture has three shards | No limit changed, by their authors' accounts |
+
+## Changes with the fixes for a lone replica and for final recordings
+
+| Test | Change |
+|---|---|
+| `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`, an expected failure, `TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk` | They required that the lone replica serves the slot, which [excludes its survival](bugs/loss-9-disk-loss-and-restart.md). They now require that it holds the slot, and that it survives if served. The part must survive in any case. The variant that excused a provisional answer is gone |
+| `TestReadIsProvisionalOnlyWhileOneDiskIsKnownToHaveIt` | Replaced by `TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart`, with its assertions for an older entry. **The last entry now answers 503** |
+| `TestLostReplicaIsReplaced` | **It waits until the new replica knows of the second mark** before it stops the last other one |
+| `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart`, an expected failure | It had no registry, so no fix could pass it. It now runs on real processes |
+| `TestResumedDownloadDoesNotJoinTwoVersions` | Its last step required a 206 for the requests of WRONG-37. It now resumes another client |

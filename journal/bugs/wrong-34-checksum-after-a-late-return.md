@@ -22,6 +22,22 @@
 
 **Tests.** `TestAbsentPartsRepeatAnExportAfterTheyAreSaved` and `TestRecordingLeavesOutItsAbsentParts`.
 
-**Still open.** A second review found no fix, and built none. The file of minute 6 lacks frames that exist only on the lost node. The default file of a later time can have them, lack them for ever, or have been unavailable. The second would keep the checksum, and needs a decision at minute 6 that all replicas share. The returning node cannot take it alone: its part may also have been saved by a follower that is lost by then.
+**A second review.** It found no fix, and built none. The file of minute 6 lacks frames that exist only on the lost node. The default file of a later time can have them, lack them for ever, or have been unavailable. The second would keep the checksum, and needs a decision at minute 6 that all replicas share. The returning node cannot take it alone: its part may also have been saved by a follower that is lost by then.
 
 `absent_parts` also ignored an audio part, which is in its entry's record. It now leaves that out (`TestExcludedAudioPartsAreAGap`).
+
+## The first final export stores its version
+
+The parameter left two faults. The same URL still changed. And the returning node's chunk log adds entries, which `absent_parts` could not name, so even a kept field did not always repeat the file.
+
+**Fix.** The field also has the end of the log that the export read. The decision that all replicas must share is taken by the registry, and only when it matters: an export of a range that is over first asks the holders for unsaved media. If one does not answer, or a part is absent, it stores the field in the channel's record, and later exports of the same range use it. If a replica is still saving such media, the answer is provisional and nothing is stored, so frames that viewers saw are not left out just after an outage. `absent_parts=none` gives everything, and so does any other range.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Store a version for each checksum, and look it up by a parameter | Both sides of a dispute would still get different files from one URL |
+| One version for the whole channel | One request would take the returned frames out of every other range |
+| Store every final export | The registry would grow with the reads |
+
+**Cost.** One round trip to the replicas for each export of a range that is over, up to 1 s if one has just failed, and one registry write for each such range during a node's loss. A record grows by at most 32 KiB. A node of 5237dcef ignores the versions, drops them if it rewrites the record, and refuses a field with `end`. A restore has the versions of its backup.
+
+**Tests.** `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart` is now a test on real processes. `TestAbsentPartsRepeatAnExportAfterTheyAreSaved` also adds entries.

@@ -8,6 +8,8 @@
 
 **Cost.** Behind a load balancer without affinity, or after a restart, `curl -C -` must start again and ffmpeg cannot seek.
 
-**Left.** Two clients with one address, token and user agent send the same requests as one client that starts again. Refusing both would end the seeking of every second `ffmpeg -i` of a running show. Expected failure: `TestDownloadsOfIndistinguishableClientsDoNotJoinTwoVersions`.
+**Clients that cannot be told apart.** Two clients with one address, token and user agent send the same requests as one client that starts again. Once they have got two versions, a node now ignores their `Range` without `If-Range`. That was first rejected, because the second `ffmpeg -i` of a running show would fail at its first seek. It now gets `Accept-Ranges: none`, and reads the file in order.
 
-**Tests.** `TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions`, `TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal`.
+That costs such a client resumption and seeking in that URL for 24 hours after its last download. Giving the second client the first version was rejected, since it would lack saved frames. If the two start at different nodes, or a node restarts between them, the node of the second still cannot know of the first. Only requiring `If-Range` from everyone would close that.
+
+**Tests.** `TestDownloadsOfIndistinguishableClientsDoNotJoinTwoVersions`, `TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions`, `TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal`.

@@ -52,6 +52,7 @@ func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) recordDeletion(channel *cluster.Channel) {
+	channel.RecordingVersions = nil
 	channel.LastDeletion = &cluster.Deletion{Generation: channel.Generation, Time: s.env.Transport.Now().UTC(), Replicas: channel.Replicas}
 }
 

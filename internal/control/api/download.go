@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/storage/recording"
@@ -19,7 +20,7 @@ const (
 	downloadLifetime   = 24 * time.Hour
 )
 
-// download is the last recording of a URL that a client got from its first byte.
+// download is the recording of a URL that a client got from its first byte.
 type download struct {
 	// etag is empty for a response without a length.
 	etag string
@@ -27,10 +28,27 @@ type download struct {
 	isFinal bool
 }
 
-// downloads stands in for If-Range, which curl, wget, ffmpeg and video elements do not send when they resume.
-type downloads struct{ cache *bytecache.Cache[download] }
+// isSameFile reports whether d and other are known to have the same bytes.
+func (d download) isSameFile(other download) bool {
+	if d.etag == "" || other.etag == "" {
+		return d.isFinal && other.isFinal
+	}
+	return d.etag == other.etag
+}
 
-func newDownloads() downloads { return downloads{bytecache.New[download](downloadCacheBytes)} }
+// mixedVersions stands for clients that cannot be told apart, and have got different files. It is the same as no file.
+var mixedVersions = download{etag: "mixed"}
+
+// downloads stands in for If-Range, which curl, wget, ffmpeg and video elements do not send when they resume.
+type downloads struct {
+	cache *bytecache.Cache[download]
+	// mutex makes each update of cache atomic.
+	mutex *sync.Mutex
+}
+
+func newDownloads() downloads {
+	return downloads{bytecache.New[download](downloadCacheBytes), new(sync.Mutex)}
+}
 
 func formatDownloadKey(r *http.Request) string {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr) // An address without a port only makes the key less specific.
@@ -44,11 +62,19 @@ func isContinuation(r *http.Request) bool {
 	return byteRange != "" && (!strings.HasPrefix(byteRange, "bytes=0-") || r.Header.Get("If-Range") != "")
 }
 
-// recordResponse remembers what r gets, unless its client may keep a part of an earlier response.
+// recordResponse remembers what r gets, unless its client may keep a part of an earlier response. A client that
+// starts again sends the same requests as a second client, so a continuation after two different files may belong to either.
 func (d downloads) recordResponse(r *http.Request, response download) {
-	if !isContinuation(r) && r.Method != http.MethodHead {
-		d.cache.Put(formatDownloadKey(r), bytecache.Entry[download]{Value: response, Lifetime: downloadLifetime})
+	if isContinuation(r) || r.Method == http.MethodHead {
+		return
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	key := formatDownloadKey(r)
+	if started, isKnown := d.cache.Find(key); isKnown && !started.isSameFile(response) {
+		response = mixedVersions
+	}
+	d.cache.Put(key, bytecache.Entry[download]{Value: response, Lifetime: downloadLifetime})
 }
 
 // streamedDownload is a response without a length. It is recorded as final for as long as isFinal holds.
@@ -72,14 +98,30 @@ func (s *streamedDownload) Write(data []byte) (int, error) {
 // serveFile ignores a Range that would join file to a part of another version, as RFC 9110, section 14.2 allows.
 func (d downloads) serveFile(w http.ResponseWriter, r *http.Request, file *recording.SpooledFile, isFinal bool) {
 	current := download{file.FormatETag(), isFinal}
-	if d.recordResponse(r, current); isContinuation(r) && r.Header.Get("If-Range")+r.Header.Get("If-Match") == "" {
-		// A download that began at another node may be of any version.
-		started, _ := d.cache.Find(formatDownloadKey(r))
-		if isSameVersion := started.etag == current.etag || isFinal && started == (download{isFinal: true}); !isSameVersion {
-			r = r.Clone(r.Context())
-			r.Header.Del("Range")
-		}
+	d.recordResponse(r, current)
+	// A download that began at another node may be of any version.
+	started, _ := d.cache.Find(formatDownloadKey(r))
+	if isUnconditional := r.Header.Get("If-Range")+r.Header.Get("If-Match") == ""; isUnconditional && started == mixedVersions {
+		// A player that is offered ranges would seek, and fail.
+		w = rangelessWriter{w}
+		r = withoutRange(r)
+	} else if isUnconditional && isContinuation(r) && !started.isSameFile(current) {
+		r = withoutRange(r)
 	}
 	w.Header().Set("ETag", current.etag)
 	http.ServeContent(w, r, "", time.Time{}, file.NewReader())
+}
+
+func withoutRange(r *http.Request) *http.Request {
+	r = r.Clone(r.Context())
+	r.Header.Del("Range")
+	return r
+}
+
+// rangelessWriter replaces the Accept-Ranges of http.ServeContent.
+type rangelessWriter struct{ http.ResponseWriter }
+
+func (w rangelessWriter) WriteHeader(status int) {
+	w.Header().Set("Accept-Ranges", "none")
+	w.ResponseWriter.WriteHeader(status)
 }

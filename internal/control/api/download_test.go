@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/storage/recording"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func requestFile(t *testing.T, d downloads, content string, isFinal bool, fields ...string) *httptest.ResponseRecorder {
@@ -37,8 +36,7 @@ func TestResumedDownloadDoesNotJoinTwoVersions(t *testing.T) {
 		require.Equal(t, "second", response.Body.String())
 	}
 	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-", "If-Range", other.Header().Get("ETag")).Body.String())
-	requestFile(t, d, "second", true)
-	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-").Body.String())
+	require.Equal(t, "cond", requestFile(t, d, "second", true, "Range", "bytes=2-", "User-Agent", "other").Body.String())
 }
 
 func TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal(t *testing.T) {
@@ -61,10 +59,15 @@ func TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions(t *testing.T) {
 }
 
 func TestDownloadsOfIndistinguishableClientsDoNotJoinTwoVersions(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-37", func(t *testing.T) {
-		d := newDownloads()
-		requestFile(t, d, "first", false)
-		requestFile(t, d, "second", false)
-		require.Equal(t, http.StatusOK, requestFile(t, d, "second", false, "Range", "bytes=2-").Code, "the client of the first version resumes")
-	})
+	d := newDownloads()
+	first := requestFile(t, d, "first", false)
+	requestFile(t, d, "first", false)
+	require.Equal(t, "bytes", first.Header().Get("Accept-Ranges"))
+	require.Equal(t, "rst", requestFile(t, d, "first", false, "Range", "bytes=2-").Body.String())
+
+	second := requestFile(t, d, "second", false, "Range", "bytes=0-")
+	require.Equal(t, []any{http.StatusOK, "none", "second"}, []any{second.Code, second.Header().Get("Accept-Ranges"), second.Body.String()})
+	requestFile(t, d, "second", false)
+	require.Equal(t, http.StatusOK, requestFile(t, d, "second", false, "Range", "bytes=2-").Code, "the client of the first version resumes")
+	require.Equal(t, "cond", requestFile(t, d, "second", false, "Range", "bytes=2-", "If-Range", second.Header().Get("ETag")).Body.String())
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
@@ -47,7 +46,7 @@ func (w *spoolingWriter) Write(data []byte) (int, error) {
 // isFinalRange reports whether selection can get no more frames, and has not begun to expire.
 func (s *Server) isFinalRange(selection recording.Range, backlogDelay time.Duration, now time.Time) bool {
 	isWhole := s.env.Config.Archive != "" || now.Sub(selection.From) < s.env.Config.Retention-time.Minute
-	return isWhole && !selection.To.IsZero() && now.Sub(selection.To) > media.BacklogReach+backlogDelay
+	return isWhole && isRangeOver(selection.To, backlogDelay, now)
 }
 
 func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel) error {
@@ -74,11 +73,11 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		}
 	}
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
-	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *recording.Export, store *recording.RepeatableStore) error {
+	return s.exportRecording(w, r.WithContext(ctx), channel, func(export *versionedExport) error {
 		output := &spoolingWriter{startResponse: func() io.Writer {
-			setFields(isProvisional())
+			setFields(isProvisional() || export.lateMedia.IsPending)
 			return &streamedDownload{Writer: deadlineWriter{w}, downloads: s.downloads, request: r, isFinal: func() bool {
-				return s.isFinalRange(selection, export.BacklogDelay, requestedAt) && !isProvisional() && !store.HasAbsentParts()
+				return s.isFinalRange(selection, export.BacklogDelay, requestedAt) && !isProvisional() && !export.store.IsIncomplete() && export.lateMedia == replica.LateMedia{}
 			}}
 		}}
 		if r.Header.Get("Range") == "" && r.Method != http.MethodHead {
@@ -90,7 +89,11 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 				output.file.Release()
 			}
 		}()
-		switch err := export.WriteFile(ctx, output); {
+		mayChange, err := false, export.WriteFile(ctx, output)
+		if err == nil {
+			mayChange, err = s.finalizeExport(ctx, export)
+		}
+		switch {
 		case err != nil && output.response != nil:
 			s.env.Logger.Warn("recording export failed", "channel", channel.ID, "error", err)
 			// Break the connection, so that the client cannot mistake the file for a complete one.
@@ -98,7 +101,7 @@ func (s *Server) writeRecording(w http.ResponseWriter, r *http.Request, channel 
 		case err != nil:
 			return err
 		case output.response == nil:
-			output.file.IsProvisional, output.file.BacklogDelay = isProvisional(), export.BacklogDelay
+			output.file.IsProvisional, output.file.BacklogDelay = isProvisional() || mayChange, export.BacklogDelay
 			output.file.Keep(key)
 			serveFile(output.file)
 		}

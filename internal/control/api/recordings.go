@@ -50,22 +50,17 @@ func (s *Server) openStore(channel *cluster.Channel) recording.Store {
 }
 
 // exportRecording calls write with the export that r selects. It reports every error that can be known before the first byte.
-func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*recording.Export, *recording.RepeatableStore) error) error {
+func (s *Server) exportRecording(w http.ResponseWriter, r *http.Request, channel *cluster.Channel, write func(*versionedExport) error) error {
 	selection, err := readRecordingRange(r, channel)
 	if err != nil {
 		return err
 	}
-	excluded, err := recording.ParsePartSet(r.URL.Query().Get("absent_parts"))
-	if err != nil {
-		return httpjson.Errorf(http.StatusBadRequest, "absent_parts must be a value from recording.json: %v", err)
-	}
 	return s.runLimited(w, channel, func(saved recording.Store) error {
-		store := recording.NewRepeatableStore(saved, excluded)
-		export, err := recording.Plan(r.Context(), store, selection)
+		export, err := s.planExport(r, channel, selection, saved)
 		if err != nil {
 			return err
 		}
-		return write(export, store)
+		return write(export)
 	})
 }
 
@@ -112,15 +107,18 @@ func (s *Server) getRecordingManifest(w http.ResponseWriter, r *http.Request) er
 	checksum := sha256.New()
 	ctx, isProvisional := replica.WatchProvisional(r.Context())
 	r = r.WithContext(ctx)
-	err = s.exportRecording(w, r, channel, func(export *recording.Export, store *recording.RepeatableStore) (err error) {
-		if manifest, err = export.Write(r.Context(), checksum); err == nil {
-			manifest.AbsentParts = store.ListAbsentParts().String()
+	err = s.exportRecording(w, r, channel, func(export *versionedExport) (err error) {
+		if manifest, err = export.Write(r.Context(), checksum); err != nil {
+			return err
+		} else if export.store.IsIncomplete() {
+			manifest.AbsentParts = export.store.GetVersion().String()
 		}
+		manifest.IsProvisional, err = s.finalizeExport(ctx, export)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	manifest.SHA256, manifest.IsProvisional = hex.EncodeToString(checksum.Sum(nil)), isProvisional()
+	manifest.SHA256, manifest.IsProvisional = hex.EncodeToString(checksum.Sum(nil)), manifest.IsProvisional || isProvisional()
 	return httpjson.Write(w, http.StatusOK, manifest)
 }

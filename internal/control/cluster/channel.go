@@ -90,6 +90,8 @@ type Channel struct {
 	LastDeletion *Deletion `json:"last_deletion,omitempty"`
 	// DeletedHistories are those of the last deleted channels with this ID, oldest first. Only a restore reads them.
 	DeletedHistories []History `json:"deleted_histories,omitempty"`
+	// RecordingVersions has the recordings that were given as final while a lost node could return more of their frames.
+	RecordingVersions []RecordingVersion `json:"recording_versions,omitempty"`
 	// ReplicaSet holds the current generation.
 	ReplicaSet
 	// EarlierSets hold the recordings of earlier generations, oldest first.
@@ -116,6 +118,14 @@ func (c *Channel) GetFirstGeneration() uint32 {
 		return c.EarlierSets[0].Generation
 	}
 	return c.Generation
+}
+
+// RecordingVersion has the parameters of a recording, with the absent_parts that repeat it.
+type RecordingVersion struct {
+	From        time.Time `json:"from,omitzero"`
+	To          time.Time `json:"to"`
+	Rendition   string    `json:"rendition"`
+	AbsentParts string    `json:"absent_parts"`
 }
 
 // Deletion has the last generation of a deleted channel and the cluster time of its deletion.

@@ -145,7 +145,7 @@ func (s *Service) answerPoll(ctx context.Context, from string, revision int64, r
 			return setting.Key == cluster.WebhookSettingKey || setting.Key == cluster.RevokedSecretsSettingKey
 		})
 		for _, channel := range response.Update.Channels {
-			channel.StreamKeyHash, channel.Deleted = "", channel.AppearsDeleted()
+			channel.StreamKeyHash, channel.RecordingVersions, channel.Deleted = "", nil, channel.AppearsDeleted()
 		}
 	}
 	return response

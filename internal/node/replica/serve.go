@@ -68,6 +68,7 @@ type indexRange struct {
 func (s *Service) serveReads() {
 	transport.ServeBytes(s.env.Transport, readMethod, s.handleRead)
 	transport.Serve(s.env.Transport, rangeMethod, s.handleRange)
+	transport.Serve(s.env.Transport, lateMediaMethod, s.handleLateMedia)
 }
 
 func (s *Service) handleRange(_ context.Context, caller string, request rangeRequest) (answer indexRange, err error) {

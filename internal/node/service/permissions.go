@@ -35,6 +35,7 @@ var Permissions = transport.Permissions{
 		"registry.snapshot":          raftRoles,
 		"replica.read.v1":            apiRoles,
 		"replica.range.v1":           apiRoles,
+		"replica.has_late_media.v1":  apiRoles,
 		"replica.is_silent":          regionalRoles,
 		"replica.has_expired.v1":     regionalRoles,
 		"replica.get_cutoff.v1":      regionalRoles,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +19,36 @@ import (
 )
 
 // A saved entry can name a part that only its origin holds. If that node returns, at any later time, the part
-// becomes saved and the file changes. The parts that were absent in an export are enough to repeat it.
+// becomes saved and the file changes. The node's chunk log can add entries too. A Version repeats the earlier export.
+
+// endItemPrefix precedes Version.EndIndex in its text.
+const endItemPrefix = "end."
+
+// Version is what an export did not find. Its text is like "v0.17-19,v0.31-31,end.40".
+type Version struct {
+	AbsentParts PartSet
+	// EndIndex follows the last entry that the export has read. 0 is no limit.
+	EndIndex uint64
+}
+
+// ParseVersion is the inverse of Version.String.
+func ParseVersion(text string) (version Version, err error) {
+	partsText, endText, hasEnd := strings.Cut(","+text, ","+endItemPrefix)
+	if hasEnd {
+		if version.EndIndex, err = strconv.ParseUint(endText, 10, 64); err != nil || version.EndIndex == 0 {
+			return version, fmt.Errorf("item %.80q must be the last, and be %sINDEX with a positive index", endItemPrefix+endText, endItemPrefix)
+		}
+	}
+	version.AbsentParts, err = ParsePartSet(strings.TrimPrefix(partsText, ","))
+	return version, err
+}
+
+func (v Version) String() string {
+	if v.EndIndex == 0 {
+		return v.AbsentParts.String()
+	}
+	return strings.TrimPrefix(fmt.Sprintf("%s,%s%d", v.AbsentParts, endItemPrefix, v.EndIndex), ",")
+}
 
 // partSpan is the indexes of track from first to last, inclusive.
 type partSpan struct {
@@ -73,14 +103,18 @@ func (s PartSet) String() string {
 type RepeatableStore struct {
 	Store
 	excluded PartSet
-	// mutex guards absentKeys.
+	endIndex uint64
+	// mutex guards the fields below.
 	mutex      sync.Mutex
 	absentKeys map[media.PartKey]bool
+	// scannedEnd follows the last entry that ScanIndex has returned. omitsEntries is true once it has stopped at endIndex.
+	scannedEnd   uint64
+	omitsEntries bool
 }
 
-// NewRepeatableStore returns store without the parts in excluded.
-func NewRepeatableStore(store Store, excluded PartSet) *RepeatableStore {
-	return &RepeatableStore{Store: store, excluded: excluded, absentKeys: map[media.PartKey]bool{}}
+// NewRepeatableStore returns store without what version lacks.
+func NewRepeatableStore(store Store, version Version) *RepeatableStore {
+	return &RepeatableStore{Store: store, excluded: version.AbsentParts, endIndex: cmp.Or(version.EndIndex, math.MaxUint64), absentKeys: map[media.PartKey]bool{}}
 }
 
 // ReadPart implements Store.
@@ -104,7 +138,9 @@ func (s *RepeatableStore) ReadPart(ctx context.Context, key media.PartKey) (payl
 func (s *RepeatableStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		for record, err := range s.Store.ScanIndex(ctx, channel, from, to) {
-			if err == nil && s.excluded.contains(media.PartKey{Track: media.TrackAudio, Index: record.Entry.Index}) {
+			if err == nil && !s.admitEntry(record.Entry.Index) {
+				return
+			} else if err == nil && s.excluded.contains(media.PartKey{Track: media.TrackAudio, Index: record.Entry.Index}) {
 				record = &media.IndexRecord{Entry: record.Entry, OriginState: record.OriginState}
 			}
 			if !yield(record, err) {
@@ -114,17 +150,30 @@ func (s *RepeatableStore) ScanIndex(ctx context.Context, channel string, from, t
 	}
 }
 
-// HasAbsentParts reports whether ReadPart has reported any part as absent.
-func (s *RepeatableStore) HasAbsentParts() bool {
+// admitEntry notes that a scan has reached index, and reports whether the version has that entry.
+func (s *RepeatableStore) admitEntry(index uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.absentKeys) > 0
+	if index >= s.endIndex {
+		s.omitsEntries = true
+		return false
+	}
+	s.scannedEnd = max(s.scannedEnd, index+1)
+	return true
 }
 
-// ListAbsentParts returns the parts that ReadPart has reported as absent.
-func (s *RepeatableStore) ListAbsentParts() (set PartSet) {
+// IsIncomplete reports whether a part was absent, or the version has left out a saved entry.
+func (s *RepeatableStore) IsIncomplete() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return len(s.absentKeys) > 0 || s.omitsEntries
+}
+
+// GetVersion returns the Version that repeats the reads so far.
+func (s *RepeatableStore) GetVersion() Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var set PartSet
 	for _, key := range slices.SortedFunc(maps.Keys(s.absentKeys), func(a, b media.PartKey) int {
 		return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
 	}) {
@@ -134,5 +183,5 @@ func (s *RepeatableStore) ListAbsentParts() (set PartSet) {
 			set = append(set, partSpan{key.Track, key.Index, key.Index})
 		}
 	}
-	return set
+	return Version{set, s.scannedEnd}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestAbsentPartsRepeatAnExportAfterTheyAreSaved(t *testing.T) {
@@ -24,13 +23,13 @@ func TestAbsentPartsRepeatAnExportAfterTheyAreSaved(t *testing.T) {
 			selection.From, selection.To = showStart.Add(time.Duration(random.IntN(3000))*time.Millisecond), showStart.Add(5*time.Second)
 		}
 		exportFile := func(saved Store, absentParts string) (file []byte, _ string) {
-			excluded, err := ParsePartSet(absentParts)
+			excluded, err := ParseVersion(absentParts)
 			require.NoError(t, err)
 			store, output := NewRepeatableStore(saved, excluded), new(bytes.Buffer)
 			export, err := Plan(t.Context(), store, selection)
 			require.NoError(t, err)
 			require.NoError(t, export.WriteFile(t.Context(), output))
-			return output.Bytes(), store.ListAbsentParts().String()
+			return output.Bytes(), store.GetVersion().String()
 		}
 		partial := &cutStore{t: t, records: whole.records, payloads: maps.Clone(whole.payloads)}
 		for position, record := range whole.records {
@@ -38,10 +37,14 @@ func TestAbsentPartsRepeatAnExportAfterTheyAreSaved(t *testing.T) {
 				delete(partial.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: record.Entry.Index})
 			}
 		}
+		if seed%3 == 2 {
+			// The returning node's chunk log adds entries.
+			partial.records = whole.records[:21+random.IntN(len(whole.records)-21)]
+		}
 		earlier, absentParts := exportFile(partial, "")
 		later, laterAbsentParts := exportFile(whole, "")
 		require.False(t, bytes.Equal(earlier, later), "seed %d", seed)
-		require.Empty(t, laterAbsentParts)
+		require.Regexp(t, `^end\.\d+$`, laterAbsentParts)
 		repeated, _ := exportFile(whole, absentParts)
 		require.True(t, bytes.Equal(earlier, repeated), "seed %d, absent parts %s", seed, absentParts)
 	}
@@ -51,7 +54,7 @@ func TestExcludedAudioPartsAreAGap(t *testing.T) {
 	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
 	finishSession(store.cutGeneration(0, publish.Start{}, 0, 6*time.Second), true, showStart.Add(6*time.Second))
 	first, last := &store.records[10].Entry, &store.records[14].Entry
-	export, err := Plan(t.Context(), NewRepeatableStore(store, PartSet{{media.TrackAudio, first.Index, last.Index}}), Range{Channel: "ch0", Rendition: media.TrackVideo0})
+	export, err := Plan(t.Context(), NewRepeatableStore(store, Version{AbsentParts: PartSet{{media.TrackAudio, first.Index, last.Index}}}), Range{Channel: "ch0", Rendition: media.TrackVideo0})
 	require.NoError(t, err)
 	manifest, err := export.Write(t.Context(), new(bytes.Buffer))
 	require.NoError(t, err)
@@ -73,18 +76,14 @@ func TestParsePartSet(t *testing.T) {
 	}
 }
 
-func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) {
-		whole := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
-		finishSession(whole.cutGeneration(0, publish.Start{}, 0, 6*time.Second), true, showStart.Add(6*time.Second))
-		partial := &cutStore{t: t, records: whole.records, payloads: maps.Clone(whole.payloads)}
-		delete(partial.payloads, media.PartKey{Channel: "ch0", Track: media.TrackVideo0, Index: whole.records[20].Entry.Index})
-		var files [2]bytes.Buffer
-		for index, store := range []Store{partial, whole} {
-			export, err := Plan(t.Context(), store, Range{Channel: "ch0", Rendition: media.TrackVideo0})
-			require.NoError(t, err)
-			require.NoError(t, export.WriteFile(t.Context(), &files[index]))
-		}
-		require.True(t, bytes.Equal(files[0].Bytes(), files[1].Bytes()))
-	})
+func TestParseVersion(t *testing.T) {
+	for _, text := range []string{"", "v0.1-5", "end.7", "audio.9-9,v0.1-5,end.7"} {
+		version, err := ParseVersion(text)
+		require.NoError(t, err)
+		require.Equal(t, text, version.String())
+	}
+	for _, text := range []string{"end.", "end.0", "end.7,v0.1-5", "v0.1,end.7", "none"} {
+		_, err := ParseVersion(text)
+		require.Error(t, err, text)
+	}
 }

@@ -141,6 +141,18 @@ func (m *Machine) FindUncopiedRange(id StreamID, unixMilliseconds int64) (firstM
 	return firstMissing, s.log.findOlderEnd(unixMilliseconds)
 }
 
+// HasUndecidedParts reports whether this replica has a part that may yet be saved, and whose entry was created between two Unix milliseconds.
+func (m *Machine) HasUndecidedParts(id StreamID, from, to int64) bool {
+	if s := m.streams[id]; s != nil && s.member {
+		for _, pending := range s.log.pending.all() {
+			if !pending.IsEntry() && !pending.Saved && !pending.isUndetermined && pending.Time >= from && pending.Time < to {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // HasStream reports whether the machine has restored or configured the stream.
 func (m *Machine) HasStream(id StreamID) bool { return m.streams[id] != nil }
 

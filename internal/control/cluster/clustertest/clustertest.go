@@ -66,6 +66,9 @@ func DrawChannel(t *rapid.T) cluster.Channel {
 		Deleted: rapid.Bool().Draw(t, "deleted"), IsDeleting: rapid.Bool().Draw(t, "deleting"), Budget: time.Duration(rapid.Int64().Draw(t, "budget")), Priority: rapid.Int().Draw(t, "priority"),
 		ReplicaSet: drawReplicaSet(t), EarlierSets: drawList(t, rapid.Custom(drawReplicaSet), 3), FirstGeneration: rapid.Ptr(rapid.Uint32(), true).Draw(t, "first generation"),
 	}
+	channel.RecordingVersions = drawList(t, rapid.Custom(func(t *rapid.T) cluster.RecordingVersion {
+		return cluster.RecordingVersion{From: times.Draw(t, "from"), To: times.Draw(t, "to"), Rendition: names.Draw(t, "rendition"), AbsentParts: names.Draw(t, "absent parts")}
+	}), 2)
 	if rapid.Bool().Draw(t, "has deletion") {
 		channel.DeletedHistories = drawList(t, rapid.Custom(func(t *rapid.T) cluster.History {
 			return cluster.History{FirstGeneration: rapid.Uint32().Draw(t, "first generation"), Sets: []cluster.ReplicaSet{drawReplicaSet(t)}}

@@ -20,9 +20,9 @@ type Manifest struct {
 	Parts  []Part  `json:"parts"`
 	// AudioFormatChanges are the capture times from which the audio has another sample rate or other channels.
 	AudioFormatChanges []time.Time `json:"audio_format_changes,omitempty"`
-	// AbsentParts names the parts that the export did not find, and that may be saved later. The caller of Export.Write sets it.
+	// AbsentParts is the text of the recording.Version of a file that lacks parts or entries. The caller of Export.Write sets it.
 	AbsentParts string `json:"absent_parts,omitempty"`
-	// IsProvisional is true if some of the file can be lost with one disk. The caller of Export.Write sets it.
+	// IsProvisional is true if some of the file can be lost with one disk, or it can gain frames although its range is over. The caller of Export.Write sets it.
 	IsProvisional bool `json:"provisional,omitempty"`
 }
 

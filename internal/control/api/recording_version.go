@@ -1,0 +1,142 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sobel-market/livedge/internal/control/api/httpjson"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+)
+
+// A lost node can return with frames at any time. So the first export of a range that is over, and that
+// may lack such frames, stores its recording.Version in the channel's record. Later exports repeat it.
+
+const (
+	// maxVersionBytes bounds the stored versions of a channel, whose record every regional node holds.
+	maxVersionBytes = 32 << 10
+	// versionOverhead is about the size of a cluster.RecordingVersion without its AbsentParts.
+	versionOverhead = 120
+	// versionWriteTimeout is how long an export waits for the registry.
+	versionWriteTimeout = 3 * time.Second
+	// noAbsentParts is the value of the parameter absent_parts that selects all that is saved.
+	noAbsentParts = "none"
+)
+
+var (
+	errTooManyVersions = errors.New("the channel's record has no room for the version of a recording")
+	errOtherVersion    = httpjson.Errorf(http.StatusServiceUnavailable, "the recording has changed during its export, and another request has made the other version final")
+)
+
+// versionedExport is the export of one request.
+type versionedExport struct {
+	*recording.Export
+	store   *recording.RepeatableStore
+	channel *cluster.Channel
+	// key has the range, and no AbsentParts.
+	key cluster.RecordingVersion
+	// isRepeated is true if the request or the channel's record has selected the version.
+	isRepeated  bool
+	requestedAt time.Time
+	// lateMedia is from before the index was read.
+	lateMedia replica.LateMedia
+}
+
+// findStoredVersion returns the AbsentParts that channel has for the range of key, or "".
+func findStoredVersion(channel *cluster.Channel, key cluster.RecordingVersion) string {
+	for _, stored := range channel.RecordingVersions {
+		if stored.From.Equal(key.From) && stored.To.Equal(key.To) && stored.Rendition == key.Rendition {
+			return stored.AbsentParts
+		}
+	}
+	return ""
+}
+
+// planExport reads the index of the version of selection that r asks for.
+func (s *Server) planExport(r *http.Request, channel *cluster.Channel, selection recording.Range, saved recording.Store) (_ *versionedExport, err error) {
+	export := &versionedExport{channel: channel, requestedAt: s.env.Transport.Now()}
+	export.key = cluster.RecordingVersion{From: selection.From.UTC(), To: selection.To.UTC(), Rendition: selection.Rendition.String()}
+	var version recording.Version
+	text := cmp.Or(r.URL.Query().Get("absent_parts"), findStoredVersion(channel, export.key))
+	if export.isRepeated = text != ""; text != noAbsentParts {
+		if version, err = recording.ParseVersion(text); err != nil {
+			return nil, httpjson.Errorf(http.StatusBadRequest, "absent_parts must be %s or a value from recording.json: %v", noAbsentParts, err)
+		}
+	}
+	if !export.isRepeated && isRangeOver(selection.To, 0, export.requestedAt) {
+		export.lateMedia = s.parts.FindLateMedia(r.Context(), channel, selection.From, selection.To)
+	}
+	export.store = recording.NewRepeatableStore(saved, version)
+	export.Export, err = recording.Plan(r.Context(), export.store, selection)
+	return export, err
+}
+
+// isRangeOver reports whether no host can add frames to the range that ends at to.
+func isRangeOver(to time.Time, backlogDelay time.Duration, now time.Time) bool {
+	return !to.IsZero() && now.Sub(to) > media.BacklogReach+backlogDelay
+}
+
+// finalizeExport takes an export that is completely written. It reports whether the file may change although its range is over.
+func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (mayChange bool, _ error) {
+	if export.isRepeated || !isRangeOver(export.key.To, export.BacklogDelay, export.requestedAt) {
+		return false, nil
+	} else if export.lateMedia.IsPending {
+		return true, nil
+	}
+	version := export.key
+	version.AbsentParts = export.store.GetVersion().String()
+	if !export.lateMedia.IsUnknown && !export.store.IsIncomplete() {
+		// The export may have brought the directory up to date.
+		latest := s.env.Directory.GetChannelRecord(export.channel.ID)
+		if stored := findStoredVersion(&latest, version); stored != "" && stored != version.AbsentParts {
+			return false, errOtherVersion
+		}
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, versionWriteTimeout)
+	defer cancel()
+	_, err := s.registry.UpdateChannel(ctx, export.channel.ID, func(channel *cluster.Channel) error {
+		if channel.GetFirstGeneration() != export.channel.GetFirstGeneration() {
+			return fmt.Errorf("channel %q has been deleted and created again", channel.ID)
+		}
+		return s.addVersion(channel, version)
+	})
+	if errors.Is(err, errOtherVersion) {
+		return false, err
+	} else if err != nil {
+		s.env.Logger.Warn("the version of a recording is not stored", "channel", export.channel.ID, "error", err)
+	}
+	return err != nil, nil
+}
+
+// addVersion adds version to channel. To make room, it removes those whose media has expired.
+func (s *Server) addVersion(channel *cluster.Channel, version cluster.RecordingVersion) error {
+	if stored := findStoredVersion(channel, version); stored == version.AbsentParts {
+		return nil
+	} else if stored != "" {
+		return errOtherVersion
+	}
+	versions := append(slices.Clone(channel.RecordingVersions), version)
+	if measureVersions(versions) > maxVersionBytes && !s.archiveProbe.HasArchive(channel) {
+		cutoff := s.env.Transport.Now().Add(-s.env.Config.Retention - media.BacklogReach)
+		versions = slices.DeleteFunc(versions, func(stored cluster.RecordingVersion) bool { return stored.To.Before(cutoff) })
+	}
+	if channel.RecordingVersions = versions; measureVersions(versions) > maxVersionBytes {
+		return errTooManyVersions
+	}
+	return nil
+}
+
+func measureVersions(versions []cluster.RecordingVersion) (size int) {
+	for _, version := range versions {
+		size += versionOverhead + len(version.AbsentParts)
+	}
+	return size
+}

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/recording"
+	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
+)
+
+// waitForManifest returns the first manifest of request that matches.
+func (c *apiClient) waitForManifest(request string, matches func(recording.Manifest) bool) (manifest recording.Manifest) {
+	waitUntil(c.t, 2*time.Minute, func() error {
+		manifest = recording.Manifest{}
+		if status, body := c.send(request, ""); status != http.StatusOK || json.Unmarshal(body, &manifest) != nil || !matches(manifest) {
+			return fmt.Errorf("%s has status %d: %.2000s", request, status, body)
+		}
+		return nil
+	})
+	return manifest
+}
+
+func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
+	t.Parallel()
+	const origin = "east-regional-0"
+	followers := []string{"west-regional-0", "north-regional-0"}
+	api := newAPIClient(t, startCluster(t, launcher.Options{}))
+	for _, name := range followers {
+		api.fillDisk(name)
+	}
+	var publisher atomic.Pointer[client.Publisher]
+	startHost(t, api.Cluster, createChannel(t, api.Cluster, "shop", "east"), func(options *host.Options) {
+		useLowBitrates(options)
+		options.OnStart = publisher.Store
+	})
+	api.waitForParts("shop", media.TrackAudio, 15)
+	publisher.Load().Close()
+	require.NoError(t, api.Kill(t.Context(), origin))
+	query := "?to=" + time.Now().Add(time.Second).UTC().Format(time.RFC3339)
+	callAdmin := func(node launcher.Node, fault string, body map[string]int64) {
+		admin := launcher.Description{APIURL: node.AdminURL}
+		require.NoError(t, admin.CallAPI(t.Context(), http.MethodPost, "/debug/faults/"+fault, body, nil))
+	}
+	for _, name := range followers {
+		node, _ := api.FindNode(name)
+		callAdmin(node, "disk", map[string]int64{})
+	}
+	survivors := slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == origin })
+	for _, node := range survivors {
+		callAdmin(node, "clock", map[string]int64{"step_ms": (10 * time.Minute).Milliseconds()})
+	}
+	for _, node := range survivors {
+		waitUntil(t, time.Minute, func() error {
+			if offset := readClockOffset(t, node); math.Abs(offset) > 1 {
+				return fmt.Errorf("node %s has the clock offset %.0f s", node.Name, offset)
+			}
+			return nil
+		})
+	}
+	const path = "GET /v1/channels/shop/recording."
+	final := api.waitForManifest(path+"json"+query, func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
+	require.NotEmpty(t, final.AbsentParts)
+
+	require.NoError(t, api.Restart(t.Context(), origin, ""))
+	api.waitForManifest(path+"json"+query+"&absent_parts=none", func(manifest recording.Manifest) bool { return len(manifest.Parts) > len(final.Parts) })
+	for _, parameters := range []string{query, query + "&absent_parts=" + final.AbsentParts} {
+		require.Equal(t, final.SHA256, api.waitForManifest(path+"json"+parameters, func(recording.Manifest) bool { return true }).SHA256)
+		require.Equal(t, final.SHA256, fmt.Sprintf("%x", sha256.Sum256(api.call(http.StatusOK, path+"mp4"+parameters, ""))))
+	}
+}
