@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // requireLinkPlays opens the watch page at 9.5 s of a show that x264 has encoded with parameters.
@@ -33,5 +31,5 @@ func TestReplayWithOpenGOPsPlaysFromALink(t *testing.T) {
 }
 
 func TestReplayWithIntraRefreshPlaysFromALink(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) { requireLinkPlays(t, "intra-refresh=1:bframes=0") })
+	requireLinkPlays(t, "intra-refresh=1:bframes=0")
 }

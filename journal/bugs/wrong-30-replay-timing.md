@@ -29,6 +29,8 @@ The review proposed converting through `Periods`. A period has only its latest c
 | Insert segments | Rejected on paper: renumbering breaks the rule that a stored file is replaced only by a superset |
 | **Keep each frame's segment, and let that segment play for longer** | Built. Timestamps are positions plus the earlier overlaps. Recordings have the same order |
 
+With that alone, program times were wrong by the overlap for the rest of its segment, and the watch page lists bids by them. A segment now also starts where a new session does.
+
 **Cost.** Each late frame of an overlap revises the later segments, at most those of the backlog's reach. A segment can exceed 12 s, and the target duration then rises, also in the playlist of a running show. Shows from before rule version 2 stay as they are.
 
 **Test.** `TestOverlappingHostsPlayOneAfterTheOther` draws overlaps of up to 17 s from both sides, and saves their backlogs in any order. It failed at its first draw.
@@ -36,7 +38,10 @@ The review proposed converting through `Periods`. A period has only its latest c
 ## Open
 
 - **Pictures after a long pause follow a slate**, and cannot be decoded until the next keyframe (`TestPicturesAfterALongPauseFollowNoSlate`). Segments without video were tried in place of the slate: with 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run. Dropping those pictures loses acknowledged frames, and repeating their keyframe's group has them twice. What is left to try is a skipped picture, encoded for the host's own parameter sets.
-- **A link into a replay with intra refresh does not play** in Chromium (`TestReplayWithIntraRefreshPlaysFromALink`). A trace of the appends showed that hls.js takes no recovery point for a keyframe, goes back to the first segment and stays there. Turning `forceKeyFrameOnDiscontinuity` off would change every other show's seeks, and was not tried.
+
+## Intra refresh
+
+hls.js takes no recovery point for a keyframe, so after a seek it went back to the first segment and stayed there. Turning `forceKeyFrameOnDiscontinuity` off for good would break seeks into a segment that starts within a GOP. The watch page turns it off for each segment whose first picture has the transport stream's random access indicator, where it changes nothing for other shows, and marks those pictures as sync samples. The picture fills in over one period, as at a live join. Other pages with hls.js still fail. Test: `TestReplayWithIntraRefreshPlaysFromALink`, which was the expected failure.
 
 ## Open GOPs
 

@@ -5,6 +5,7 @@ import { encodeFragment, isKeyframe, readSamples } from "../src/fmp4.js";
 import { isNonIdrPicture } from "../src/h264.js";
 import { type Bytes, VIDEO_TIMESCALE } from "../src/protocol.js";
 import { RandomAccess } from "../src/random-access.js";
+import { listKeyframeFlags, markKeyframes } from "./intra-refresh.js";
 
 /** Returns fragment with the GOP that contains position, in ticks, decodable on its own, or undefined if that is no open GOP of it. */
 function convertGop(fragment: Bytes, position: number): Bytes | undefined {
@@ -31,9 +32,20 @@ function convertGop(fragment: Bytes, position: number): Bytes | undefined {
   return result;
 }
 
-/** Returns an hls.js on video that answers a decode error by loading the playhead's GOP again, without those references. */
+/**
+ * Returns an hls.js on video that can start at a recovery point, and that answers
+ * a decode error by loading the playhead's GOP again, without those references.
+ */
 export function createSeekableHls(Hls: typeof HlsClass, video: HTMLVideoElement, config: Partial<HlsConfig>): HlsClass {
-  const hls = new Hls(config);
+  /** Those of the latest segment. hls.js remuxes one before it loads the next. */
+  let keyframeFlags: boolean[] = [];
+  const xhrSetup = (request: XMLHttpRequest): void =>
+    request.addEventListener("readystatechange", () => {
+      if (!(request.response instanceof ArrayBuffer)) return;
+      keyframeFlags = listKeyframeFlags(request.response);
+      hls.config.forceKeyFrameOnDiscontinuity = !keyframeFlags[0];
+    });
+  const hls = new Hls({ ...config, xhrSetup, enableWorker: false });
   /** The position of the latest decode error in s, and whether its GOP has yet to be converted. */
   let [errorPosition, isPending] = [-1, false];
   // A reloaded element starts by autoplay, which must not undo a pause.
@@ -50,9 +62,12 @@ export function createSeekableHls(Hls: typeof HlsClass, video: HTMLVideoElement,
   const trigger = hls.trigger.bind(hls);
   hls.trigger = (event, detail) => {
     const appended = event === Hls.Events.BUFFER_APPENDING ? (detail as BufferAppendingData) : undefined;
-    if (isPending && appended?.type === "video" && appended.frag.sn !== "initSegment" && appended.frag.end > errorPosition) {
+    if (appended?.type === "video" && isFragment(appended.data)) {
+      appended.data = markKeyframes(appended.data, keyframeFlags);
       const converted =
-        isFragment(appended.data) && convertGop(appended.data, (errorPosition - (appended.offset ?? 0)) * VIDEO_TIMESCALE);
+        isPending &&
+        appended.frag.end > errorPosition &&
+        convertGop(appended.data, (errorPosition - (appended.offset ?? 0)) * VIDEO_TIMESCALE);
       if (converted) [appended.data, isPending] = [converted, false];
     }
     return trigger(event, detail);

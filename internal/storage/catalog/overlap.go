@@ -29,6 +29,13 @@ func (t *Timeline) addOverlap(index int, run *recording.Run) {
 	}
 }
 
+// cutAtSessionStart keeps an overlap at the ends of two segments, within each of which capture times then follow presentation times.
+func (t *Timeline) cutAtSessionStart(position time.Duration, index uint64) {
+	if t.extendTo(position, index, true); position > t.getOpenSegment().Start {
+		t.cut(position, index)
+	}
+}
+
 // reviseFrom revises the segment of position and all later ones.
 func (t *Timeline) reviseFrom(position time.Duration) {
 	for index := t.findSegment(position); index < len(t.Segments); index++ {

@@ -292,6 +292,9 @@ func (t *Timeline) requirePeriod(run *recording.Run) int {
 		period.Start = max(framesEnd, period.MaxStart-settleDuration)
 	}
 	t.Periods = append(t.Periods, period)
+	if t.RuleVersion >= 2 && last >= 0 && !hasSession {
+		t.cutAtSessionStart(max(period.Start, period.MaxStart), run.Record.Entry.Index)
+	}
 	return last + 1
 }
 

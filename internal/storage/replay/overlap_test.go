@@ -122,6 +122,14 @@ func TestOverlappingHostsPlayOneAfterTheOther(t *testing.T) {
 				require.Greater(r, picture.offset, previous.offset)
 			}
 		}
+		for index := range show.Timeline.Segments {
+			presentation, origin := show.Timeline.GetPresentation(index), show.Timeline.GetPresentation(0).Start
+			for _, picture := range pictures {
+				if offset := origin + picture.offset - presentation.Start; offset > time.Millisecond && offset < presentation.End-presentation.Start-time.Millisecond {
+					require.WithinDuration(r, picture.captureTime, presentation.Time.Add(offset), timingTolerance, "the program time of the picture at %s", picture.offset)
+				}
+			}
+		}
 		// The bid of the last hold follows the last host, also if a replaced one has a picture of its time.
 		log.requireBidsAtTheirPictures(pictures, slices.DeleteFunc(events, func(event recording.Event) bool { return log.bidSessions[event.ID] == "" }))
 		// A bid in the last hold extends the show.
