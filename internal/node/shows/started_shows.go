@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
@@ -51,7 +52,7 @@ func (c *channel) putStartedShow(ctx context.Context, showID string) error {
 	return c.putFile(ctx, listVersions, "", c.formatStartedListName(), content)
 }
 
-// fetchUnfinishedShows returns the start of each show that is in neither the catalog nor complete, the list of complete shows.
+// fetchUnfinishedShows returns all that the archive has of each show that is in neither the catalog nor complete, the list of complete shows.
 func (c *channel) fetchUnfinishedShows(ctx context.Context, complete *catalog.Catalog) (unfinished []*catalog.Show, _ error) {
 	started, err := c.fetchCatalog(ctx, "", c.formatStartedListName())
 	if err != nil {
@@ -67,7 +68,28 @@ func (c *channel) fetchUnfinishedShows(ctx context.Context, complete *catalog.Ca
 		if err != nil {
 			return nil, err
 		}
-		unfinished = append(unfinished, start.Shows...)
+		for _, show := range start.Shows {
+			if err := c.extendUnfinishedShow(ctx, show); err != nil {
+				return nil, err
+			}
+			unfinished = append(unfinished, show)
+		}
 	}
 	return unfinished, nil
+}
+
+// extendUnfinishedShow gives show its source files before it joins the catalog, which must know where its sessions end.
+func (c *channel) extendUnfinishedShow(ctx context.Context, show *catalog.Show) error {
+	detached := &catalog.Catalog{Shows: []*catalog.Show{show}}
+	c.update(func() {
+		if next := slices.IndexFunc(c.catalog.Shows, func(known *catalog.Show) bool { return known.First > show.First }); next >= 0 {
+			detached.Shows = append(detached.Shows, &catalog.Show{Span: c.catalog.Shows[next].Span})
+		}
+	})
+	for number := show.Timeline.FindSegmentOfEntry(show.Next - 1); ; number += maxRecoveredFiles {
+		files, err := c.fetchStoredEntries(ctx, show.ID, number)
+		if err != nil || detached.ExtendShow(show, files) < maxRecoveredFiles {
+			return err
+		}
+	}
 }

@@ -35,7 +35,28 @@ func (c *Catalog) AddArchived(archived []*Show) (hasChanged bool) {
 		}
 		c.NextIndex, hasChanged = max(c.NextIndex, show.Next), true
 	}
+	c.divideSharedSessions()
 	return hasChanged
+}
+
+// divideSharedSessions gives each frame to one show where a show from the archive has the session of another, as after a host has continued through a restore.
+func (c *Catalog) divideSharedSessions() {
+	lastTimelines := map[uint64]*Timeline{}
+	for _, show := range c.Shows {
+		if show.Timeline == nil {
+			continue
+		}
+		for _, period := range show.Timeline.Periods {
+			session, later := period.Session, show.Timeline
+			if earlier := lastTimelines[session]; earlier != nil && earlier != later && earlier.Limits.Get(session).End > later.Limits.Get(session).First {
+				boundary, _ := earlier.Periods.findEnd(session)
+				boundary = max(boundary, later.Limits.Get(session).First)
+				earlier.Limits.set(session, earlier.Limits.Get(session).First, boundary)
+				later.Limits.set(session, boundary, later.Limits.Get(session).End)
+			}
+			lastTimelines[session] = later
+		}
+	}
 }
 
 // isOfOtherLog reports whether both shows have an index, but at different times, as in two clusters with one archive prefix.
