@@ -26,7 +26,7 @@ Neither of these was run; both follow from how the encoders and TCP work.
 
 ## What remains
 
-- An encoder that ends just as such a ping is sent can still lose its unsent media. [Acknowledgements](bugs/loss-44-source-protocols.md) did the same.
+- An encoder that ends just as such a ping is sent loses its unsent media, so a connection that is never idle [now gets none](bugs/loss-44-source-protocols.md).
 - Encoders that do not answer keep the ambiguity. OBS was not tested with pings.
 - HANG-13 is about one track, and a ping says nothing about where inside the encoder a track waits. `TestStalledTrackThatCatchesUpLaterKeepsItsTimestamps` stays an expected failure.
 

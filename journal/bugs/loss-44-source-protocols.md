@@ -34,7 +34,35 @@
 
 **Test.** `TestEncoderThatClosesBehindABacklogLosesNoPacket` lost 6 of 300 packets with the old window.
 
-**Open.** A ping has the same effect, and TCP has no way to send data that a closed peer ignores. Without pings, a pause and a backlog cannot be told apart ([WRONG-7](../rtmp-pings.md)). Sending none while the uplink is saturated was rejected, because that is the case that only pings decide. `TestEncoderThatIsPingedAfterItsCloseLosesNoPacket` is an expected failure.
+## RTMP's pings did the same
+
+**Cause.** A ping is input too. Each connection got two in its first seconds, and one after a step of its delay, also while the encoder had a backlog in its socket.
+
+**Fix.** A sender with unsent data fills its segments, so its connection is never idle between two messages. Such a connection gets no ping, and neither does one that has just stalled. The two pings of the start wait for a second with 12.5% of idle time.
+
+**Wrong guess.** This was first rejected, because a saturated uplink is the case that only [pings](../rtmp-pings.md) decide, and because the window for the loss seemed short. An encoder that sends a file faster than real time has a full socket from its start, and closes early.
+
+| Lost pictures of 270, ffmpeg 5.1 behind a proxy, real processes, one run each | Before | After |
+|---|--:|--:|
+| A file without `-re`, on an uplink of twice its bitrate | 234 | 0 |
+| It ends 1 s after a stall of 4 s, on an uplink of about its bitrate | 0 | 0 |
+
+**Cost.** If the encoder pauses and its uplink has no idle time afterwards, the pause counts as a backlog until it has some (WRONG-7, `TestPauseIsFollowedOnAConnectionThatIsNeverIdle`). `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity` required that case, and no longer does. With 3% of spare capacity, viewers resume after 4.3 s in the simulation.
+
+**No full fix is possible.** An encoder's FIN waits behind its media, so the node sees the same bytes from one that has closed and one that has not. Any ping can therefore reach a closed socket, and without one a pause and a backlog look alike. The loss now needs a backlog that the node cannot see: behind a proxy that forwards whole messages, from a stall that starts with the ping, or on a link under about 600 kbit/s when a segment happens to end with a message. `TestEncoderThatIsPingedAfterItsCloseLosesNoPacket` shows TCP's part.
+
+**Tests.** `TestEncoderWithUnsentMediaGetsNoPing` and `TestEncoderThatFillsItsUplinkFromTheStartGetsNoPing`.
+
+## SRT's last datagram (open)
+
+**Cause.** A receiver learns of a loss from a later datagram. libsrt retransmits on a timeout only if its peer's handshake lacks the flag for periodic loss reports.
+
+| Attempt | Result |
+|---|---|
+| Clear that flag in the node's response | Built in the test's relay. ffmpeg 5.1 with libsrt 1.5.1 then delivered 60 of 60 pictures in three runs, against 59. Not adopted: gosrt sets the flag unconditionally, so the node would need a fork of it, and gosrt's callers refuse a listener without the flag. A sender would also repeat all unacknowledged datagrams at each timeout, whose cost on a congested uplink was not measured |
+| Report the next sequence number as lost after a silence | Not built. gosrt has no call for it, and the number may never have been sent |
+
+**Test.** `TestLostLastDatagramIsRetransmitted` is an expected failure.
 
 ## SRT cut the first picture of a program
 

@@ -160,32 +160,42 @@ func TestBacklogOnAnUplinkThatMatchesTheBitrateKeepsItsCaptureTimes(t *testing.T
 func TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity(t *testing.T) {
 	t.Parallel()
 	for _, capacity := range []float64{1.03, 1.1, 1.5} {
-		delay, found := uplinkCase{frameRate: 30, isPause: true, capacity: capacity}.measureResumeDelay(t)
-		require.True(t, found, "capacity %v", capacity)
-		assert.Less(t, delay, 13*time.Second, "capacity %v", capacity)
+		for answersPings, maxDelay := range map[bool]time.Duration{false: 13 * time.Second, true: 5 * time.Second} {
+			test := uplinkCase{frameRate: 30, isPause: true, capacity: capacity, answersPings: answersPings}
+			delay, found := test.measureResumeDelay(t)
+			require.True(t, found, "%+v", test)
+			assert.Less(t, delay, maxDelay, "%+v", test)
+		}
 	}
 }
 
-// Each case has the arrival times of the other value of isPause, so only the pings differ.
 func TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity(t *testing.T) {
 	t.Parallel()
-	checkPauseAndStall(t, true)
+	checkPauseAndStall(t, uplinkCase{answersPings: true, hidesSaturation: true}, false, true)
+	checkPauseAndStall(t, uplinkCase{answersPings: true}, false)
+}
+
+// A ping could make the encoder lose its unsent media, so it gets none.
+func TestPauseIsFollowedOnAConnectionThatIsNeverIdle(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) { checkPauseAndStall(t, uplinkCase{answersPings: true}, true) })
 }
 
 func TestPauseAndStallOfAnEncoderThatAnswersNoPingsAreDistinguished(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) { checkPauseAndStall(t, false) })
+	knownbug.ExpectFailure(t, "WRONG-7", func(t *testing.T) {
+		checkPauseAndStall(t, uplinkCase{}, false, true)
+		checkPauseAndStall(t, uplinkCase{hidesSaturation: true}, false, true)
+	})
 }
 
-func checkPauseAndStall(t *testing.T, answersPings bool) {
+// checkPauseAndStall runs encoder with each of isPauseValues. Both values give the same arrival times, so only the pings differ.
+func checkPauseAndStall(t *testing.T, encoder uplinkCase, isPauseValues ...bool) {
 	for _, test := range []uplinkCase{{isAudioOnly: true, capacity: 0.999}, {frameRate: 30, capacity: 0.95}, {frameRate: 30, capacity: 1}} {
-		test.answersPings = answersPings
-		for _, test.isPause = range []bool{false, true} {
-			for _, test.hidesSaturation = range []bool{false, true} {
-				for _, test.sendBufferSize = range []int{0, 96 << 10} {
-					delay, found := test.measureResumeDelay(t)
-					assert.Equal(t, test.isPause, found, "%+v", test)
-					assert.Less(t, delay, 3500*time.Millisecond, "%+v", test)
-				}
+		test.answersPings, test.hidesSaturation = encoder.answersPings, encoder.hidesSaturation
+		for _, test.isPause = range isPauseValues {
+			for _, test.sendBufferSize = range []int{0, 96 << 10} {
+				delay, found := test.measureResumeDelay(t)
+				assert.Equal(t, test.isPause, found, "%+v", test)
+				assert.Less(t, delay, 3500*time.Millisecond, "%+v", test)
 			}
 		}
 	}

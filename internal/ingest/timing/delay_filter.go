@@ -98,6 +98,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Duration) (adjustme
 	}
 	isFalling := f.minDelay <= f.previousMinDelay-maxDelayNoise
 	trend := delayTrend{hasStepped: f.minDelay > f.previousMinDelay+2*maxSteadyDelay, isSteady: (delay - f.firstDelay).Abs() <= maxSteadyDelay}
+	trend.mayHaveUnsentMedia, trend.isSaturated = f.queuedCount > 0 || delay > f.minDelay+minStallDuration, isSaturated
 	if f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay {
 		adjustment = min(f.minDelay, maxSlewPerWindow)
 	} else {

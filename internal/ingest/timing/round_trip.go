@@ -30,7 +30,7 @@ type Uplink struct {
 // roundTripMeter splits a delay into the uplink's share, which pings have too, and the encoder's. The zero value is ready to use.
 //
 // It asks for few pings. An encoder that closes its socket with a ping unread, or gets one afterwards,
-// resets the connection and loses the media that it has not sent. So a backlog that grows gradually or drains gets none.
+// resets the connection and loses the media that it has not sent. So an encoder that may have unsent media gets none.
 type roundTripMeter struct {
 	needsPing bool
 	// mayHavePaused is true from a step of the delay until a response shows that the uplink has caused it.
@@ -95,6 +95,8 @@ type delayTrend struct {
 	hasStepped, isSteady bool
 	// seemsPause is true if the other signs show a pause. wasAdjusted is true if the capture times have followed one.
 	seemsPause, wasAdjusted bool
+	// mayHaveUnsentMedia is true if the connection was never idle in the window, or has stalled at its end. isSaturated is true if it was hardly idle.
+	mayHaveUnsentMedia, isSaturated bool
 }
 
 // endWindow decides whether to ask for a ping.
@@ -103,11 +105,11 @@ func (m *roundTripMeter) endWindow(trend delayTrend, now time.Duration) {
 		m.latest, m.previous, m.mayHavePaused = pingResponse{}, pingResponse{}, trend.hasStepped
 	}
 	if trend.minDelay <= maxSteadyDelay {
-		m.needsPing = m.baselineCount < baselinePingCount
+		m.needsPing = !trend.mayHaveUnsentMedia && !trend.isSaturated && m.baselineCount < baselinePingCount
 		return
 	}
 	hasResponse := m.latest.receivedAt > 0
 	m.mayHavePaused = m.mayHavePaused && (!hasResponse || m.latest.encoderDelay > maxSteadyDelay)
 	isStale := m.latest.queueDelay+m.latest.encoderDelay-trend.minDelay > minPingedDelayFall || now-m.latest.receivedAt > maxPingInterval
-	m.needsPing = m.isAnswering(trend.minDelay) && (trend.seemsPause || m.mayHavePaused && trend.isSteady) && (!hasResponse || m.showsShortQueue() || isStale)
+	m.needsPing = !trend.mayHaveUnsentMedia && m.isAnswering(trend.minDelay) && (trend.seemsPause || m.mayHavePaused && trend.isSteady) && (!hasResponse || m.showsShortQueue() || isStale)
 }

@@ -68,3 +68,24 @@ func TestPauseIsFollowedWheneverTheEncoderStopsAnswering(t *testing.T) {
 		assert.InDelta(t, pause, adjustment, float64(maxJumpError), "answers until %s", answerEnd)
 	}
 }
+
+// A ping would reset the connection of an encoder that has closed its socket behind such a backlog.
+func TestEncoderWithUnsentMediaGetsNoPing(t *testing.T) {
+	for _, stall := range []time.Duration{700 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		for _, growth := range []float64{-0.01, 0, 0.01, 0.2} {
+			pingCount, adjustment := runPingedShow(0, time.Hour, true, func(elapsed time.Duration) time.Duration { return stall + time.Duration(growth*float64(elapsed)) })
+			assert.Zero(t, pingCount, "stall %s, growth %v", stall, growth)
+			assert.Less(t, adjustment, maxJumpError, "stall %s, growth %v", stall, growth)
+		}
+	}
+}
+
+// An encoder that sends a file faster than real time has no delay, and closes with a full send buffer.
+func TestEncoderThatFillsItsUplinkFromTheStartGetsNoPing(t *testing.T) {
+	estimator := newUplinkEstimator()
+	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += clockTestInterval {
+		estimator.ObserveUplink(Uplink{ReadSize: 2000, BusyTime: clockTestInterval / 2}, elapsed/2)
+		estimator.passFrame(media.TrackVideo0, elapsed, elapsed, elapsed/2)
+		assert.False(t, estimator.TakePingRequest(), "ping at %s", elapsed)
+	}
+}
