@@ -50,7 +50,9 @@ type mockShow struct {
 	lastIndex uint64
 	// topTrackIndex is a discontinuity, before which the sessions do not list v0.
 	topTrackIndex uint64
-	edges         map[string]*mockEdge
+	// lowerTracksIndex is where a transcoder starts, before which the sessions list no rendition but v0.
+	lowerTracksIndex uint64
+	edges            map[string]*mockEdge
 	// handshakeDelay is added to each dial, in ns.
 	handshakeDelay atomic.Int64
 	// lacksPastEvents makes every request for events fail.
@@ -371,7 +373,7 @@ func (e *mockEdge) buildSession() push.Session {
 		session.Position.KeyframeInterval = 0 // The keyframe before it has expired.
 	}
 	for _, track := range newest.Tracks {
-		if track.Track == media.TrackVideo0 && newest.Index < e.show.topTrackIndex {
+		if track.Track == media.TrackVideo0 && newest.Index < e.show.topTrackIndex || track.Track > media.TrackVideo0 && newest.Index < e.show.lowerTracksIndex {
 			continue
 		}
 		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: !e.isWithdrawn(track.Track)})

@@ -24,6 +24,17 @@ func TestViewerFindsANewRenditionOverHLS(t *testing.T) {
 	}, client.ProtocolHLS)
 }
 
+func TestHLSViewerAboveItsMaxBitrateFindsARenditionThatStartsLater(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.show.lowerTracksIndex, v.maxBitrate = 70, 600_000
+		v.createViewer(client.ProtocolHLS)
+		v.play(3 * time.Second)
+		assert.Equal(t, client.Rung(0), v.viewer.Status().Rung)
+		v.finish(8 * time.Second)
+		assert.Equal(t, media.VideoTrack(2), v.video[len(v.video)-1].Track)
+	}, client.ProtocolHLS)
+}
+
 func TestViewerIgnoresTheRejectionOfAHedge(t *testing.T) {
 	testProtocols(t, func(t *testing.T, v *viewing) {
 		v.show.edges["b"].rejection.Store(http.StatusUnauthorized)

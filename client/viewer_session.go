@@ -127,10 +127,10 @@ func (v *Viewer) selectClockTrack() Track {
 	return media.TrackAudio
 }
 
-// lacksRendition reports whether a rendition is unavailable, or the link carries none. A transcoder adds renditions without a discontinuity.
+// lacksRendition reports whether a rendition is unavailable, or the link or MaxBitrate allows none. A transcoder adds renditions without a discontinuity.
 func (v *Viewer) lacksRendition() bool {
 	declared := v.findDeclaredVideo()
-	return declared&^v.available != 0 || declared != 0 && v.selectVideo() == noVideo
+	return declared&^v.available != 0 || declared != 0 && v.selectVideo() == noVideo || v.ladder.ExceedsMaxBitrate()
 }
 
 // startBackgroundRequests starts a session refresh, a spare connection or a probe when one is due.

@@ -28,6 +28,7 @@ type viewing struct {
 	viewer           *client.Viewer
 	protocol         client.Protocol
 	initialBandwidth int
+	maxBitrate       int
 	// edgeOrder is the viewer's EdgeURLs.
 	edgeOrder []string
 	joined    time.Time
@@ -77,7 +78,7 @@ func (v *viewing) createViewer(protocol client.Protocol) {
 	var err error
 	v.protocol = protocol
 	v.viewer, err = client.NewViewer(client.ViewerOptions{
-		EdgeURLs: v.edgeOrder, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth,
+		EdgeURLs: v.edgeOrder, Channel: "show", Protocol: protocol, Dial: v.lastMile.Wrap(v.show.dial), InitialBandwidth: v.initialBandwidth, MaxBitrate: v.maxBitrate,
 		Trace: client.ViewerTrace{
 			OnPlayed: func(played client.ViewerPlayed) {
 				if played.Track == media.TrackAudio {

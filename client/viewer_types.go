@@ -72,7 +72,7 @@ type ViewerOptions struct {
 	// rendition, such as ViewerStatus.Bandwidth of the previous channel.
 	InitialBandwidth int
 	// MaxBitrate, unless 0, excludes the renditions that exceed it in bit/s, audio
-	// included. The lowest rendition is never excluded.
+	// included. The lowest available rendition is never excluded.
 	MaxBitrate int
 	// MinDelay is the lowest playout target, from capture. By default the
 	// target follows the path alone.

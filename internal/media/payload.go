@@ -78,6 +78,9 @@ func (t TrackEntry) HasOnlyHostFrames() bool {
 	return t.FrameCount > 0 && (t.Track.IsVideo() || t.DurationTicks == int64(t.FrameCount)*AudioFrameSamples)
 }
 
+// HasPicture reports whether live viewers of a video track see the host's picture, and neither the slate nor a blank one.
+func (t TrackEntry) HasPicture() bool { return t.Track.IsVideo() && t.Present && !t.IsBlank }
+
 // EndFrame returns the number after the part's last frame of the host.
 func (t TrackEntry) EndFrame() uint64 { return t.FirstFrame + uint64(t.FrameCount) }
 

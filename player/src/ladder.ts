@@ -88,6 +88,8 @@ export class Ladder {
   #initialRate: number;
   #dwell = MIN_DWELL;
   #lastStepUp = -Infinity;
+  /** When the current rendition last became unavailable. */
+  #displacementTime = -Infinity;
   #lastSwitch = -Infinity;
   #lastVideo = AUDIO_ONLY;
   #slowSince: number | undefined;
@@ -99,7 +101,7 @@ export class Ladder {
   #nextProbe = 0;
   #audioRates: number[] = [];
 
-  /** With an initialBandwidth of 0 the ladder starts at the top. maxBitrate excludes higher renditions, except the lowest. */
+  /** With an initialBandwidth of 0 the ladder starts at the top. maxBitrate excludes higher renditions, except the lowest available one. */
   constructor(
     initialBandwidth: number,
     readonly maxBitrate = 0,
@@ -139,6 +141,11 @@ export class Ladder {
     return this.edgeAdapts && this.edgeSeesLink && now >= this.#delegationTime && this.#findLowest(false) !== AUDIO_ONLY;
   }
 
+  /** True if no rendition within maxBitrate is available. */
+  get exceedsMaxBitrate(): boolean {
+    return this.#getBitrate(this.lowest) > (this.maxBitrate || Infinity);
+  }
+
   /** The highest rendition that maxBitrate allows. */
   get highest(): number {
     return this.maxBitrate > 0
@@ -161,7 +168,8 @@ export class Ladder {
   setRenditions(now: number, renditions: Rendition[]): void {
     const formerLowest = this.#findLowest(false);
     const hadVideo = formerLowest !== AUDIO_ONLY;
-    const lowest = renditions.findLastIndex(({ bitrate }) => bitrate > 0);
+    this.#renditions = renditions;
+    const { lowest } = this;
     this.#renditions = renditions.map((rendition, index) =>
       index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) ? { bitrate: 0, available: false } : rendition,
     );
@@ -176,6 +184,7 @@ export class Ladder {
     if (this.rendition === AUDIO_ONLY ? hadVideo : this.#isAvailable(this.rendition)) return;
     if (this.isDelegated(now) && this.#getBitrate(this.rendition) > 0) return;
     if (hadVideo) {
+      this.#displacementTime = now;
       this.#switchTo(now, this.#selectVideo(UP_HEADROOM));
       return;
     }
@@ -363,8 +372,11 @@ export class Ladder {
     if (rendition === this.rendition) return;
     [this.rendition, this.#lastSwitch] = [rendition, now];
     if (rendition === AUDIO_ONLY || rendition === this.#lastVideo) return;
+    // A rendition's absence is no oscillation of the ladder. The step that it forces, and those that correct a step up beyond the link, are free.
+    const sinceDisplacement = now - this.#displacementTime;
+    const isForced = sinceDisplacement === 0 || (sinceDisplacement < FAILURE_WINDOW && rendition > this.#lastVideo);
     this.#lastVideo = rendition;
-    if (this.#isJoining(now)) return;
+    if (this.#isJoining(now) || isForced) return;
     this.#creditTime = Math.min(Math.max(this.#creditTime, now - MAX_CREDIT), now) + SWITCH_COST;
   }
 

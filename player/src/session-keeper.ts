@@ -74,7 +74,8 @@ export class SessionKeeper {
       if (now - this.#time >= interval) return true;
     }
     // A transcoder adds renditions without a discontinuity.
-    const needsLower = this.viewer.tracks.declaredVideo !== 0 && this.viewer.selectedVideo === 0;
+    const needsLower =
+      (this.viewer.tracks.declaredVideo !== 0 && this.viewer.selectedVideo === 0) || this.viewer.ladder.exceedsMaxBitrate;
     const lacksTrack =
       this.viewer.protocol === "hls" &&
       (needsLower ||

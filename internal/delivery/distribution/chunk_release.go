@@ -14,8 +14,9 @@ type frameCursor struct {
 }
 
 // observePart moves the cursor past a part of entry that the Sink has received, or will never receive.
+// A derived part has the frame numbers of another track, and no chunks.
 func (c *frameCursor) observePart(entry *media.IndexEntry, trackEntry media.TrackEntry) {
-	if entry.Index < c.index {
+	if entry.Index < c.index || trackEntry.IsDerived {
 		return
 	}
 	if entry.Session != c.session {

@@ -26,6 +26,8 @@ const (
 	withdrawalTime    = 4500 * time.Millisecond
 	switchTime        = time.Second
 	maxWithdrawalTime = time.Minute
+	// presenceEntryCount consecutive entries change the lowest rendition that a cap allows. One missing part does not.
+	presenceEntryCount = 2
 	// Chunks grow by lengtheningStep in each lengtheningInterval. Players hold only about 100 ms,
 	// and build a longer buffer at that pace. The step to whole parts is announced instead.
 	lengtheningStep     = 50 * time.Millisecond
@@ -42,6 +44,9 @@ type placement struct {
 	movedAt        time.Time
 	// withdrawn are the capped tracks that continue until isWithdrawalOver.
 	withdrawn media.TrackSet
+	// presentCount is the number of renditions down to the lowest one with pictures, or 0 before the first picture.
+	// contraryEntryCount consecutive entries have had another number.
+	presentCount, contraryEntryCount int
 	// chunkLength follows that of target. It last grew at lengthenedAt.
 	chunkLength  time.Duration
 	lengthenedAt time.Time
@@ -186,11 +191,34 @@ func (p *placement) finishMove() {
 
 func (p *placement) filterRenditions(assignment plan.Assignment) (unfiltered, capped media.TrackSet) {
 	renditionCount := bits.OnesCount8(uint8(p.stream.window.renditions))
-	if renditionCount == 0 {
-		// Before the first entry, any rendition may be the lowest one.
-		renditionCount = 1
+	// Before the first entry, any rendition may be the lowest one.
+	return stage.FilterRenditions(assignment, max(1, min(renditionCount, cmp.Or(p.presentCount, renditionCount))))
+}
+
+// observeEntry follows the lowest rendition that has pictures, which passes every cap that allows video.
+// If a lower one returns, the viewers of those that the cap then excludes get the time to leave them.
+func (p *placement) observeEntry(entry *media.IndexEntry) {
+	count := 0
+	for _, trackEntry := range entry.Tracks {
+		if trackEntry.HasPicture() {
+			count = max(count, trackEntry.Track.Rendition()+1)
+		}
 	}
-	return stage.FilterRenditions(assignment, renditionCount)
+	if count == 0 || count == p.presentCount {
+		p.contraryEntryCount = 0
+		return
+	}
+	if p.contraryEntryCount++; p.presentCount != 0 && p.contraryEntryCount < presenceEntryCount {
+		return
+	}
+	wasCapped, wasKnown := p.getCapped(), p.presentCount != 0
+	p.presentCount, p.contraryEntryCount = count, 0
+	if excluded := p.getCapped() &^ wasCapped & p.stream.need.demanded; excluded != 0 && wasKnown {
+		p.withdrawn, p.movedAt = p.withdrawn|excluded, p.stream.now
+	}
+	_, capped := p.filterRenditions(p.active)
+	p.withdrawn &= capped
+	p.stream.wake()
 }
 
 // getCapped returns the renditions that the plan keeps off the backhaul.

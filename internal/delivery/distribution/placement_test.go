@@ -10,7 +10,6 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/plan"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestMovesBetweenAllCutsSkipAndRepeatNothing(t *testing.T) {
@@ -169,18 +168,39 @@ func TestNewFeedKeepsTheFormOfItsBudgetUntilThePlanPlacesIt(t *testing.T) {
 }
 
 func TestLowestPresentRenditionPassesTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-25", func(t *testing.T) {
-		simulate(t, 1, func(s *simulation) {
-			s.startHost(testChannel).editEntry.Store(new(func(entry *media.IndexEntry) {
-				for position := range entry.Tracks {
-					entry.Tracks[position].Present = entry.Tracks[position].Track != lowTrack
-				}
-			}))
-			v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
-			time.Sleep(2 * time.Second)
-			s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: plan.LowestRendition}, true)
-			time.Sleep(2 * maxWithdrawalTime)
-			require.True(s.t, v.Reachable().Contains(middleTrack))
-		})
+	simulate(t, 1, func(s *simulation) {
+		s.startHost(testChannel).editEntry.Store(new(func(entry *media.IndexEntry) {
+			for position := range entry.Tracks {
+				entry.Tracks[position].Present = entry.Tracks[position].Track != lowTrack
+			}
+		}))
+		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+		time.Sleep(2 * time.Second)
+		s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: plan.LowestRendition}, true)
+		time.Sleep(2 * maxWithdrawalTime)
+		require.True(s.t, v.Reachable().Contains(middleTrack))
+	})
+}
+
+func TestRenditionThatReplacedTheLowestContinuesUntilItsViewersHaveLeft(t *testing.T) {
+	simulate(t, 1, func(s *simulation) {
+		h := s.startHost(testChannel)
+		s.setAssignment(plan.Assignment{Cut: plan.DefaultCut, RenditionCap: plan.LowestRendition}, true)
+		v := s.startViewer("b-edge-0", testChannel, Demand{Tracks: allTracks})
+		time.Sleep(2 * time.Second)
+		h.editEntry.Store(new(func(entry *media.IndexEntry) {
+			for position := range entry.Tracks {
+				entry.Tracks[position].IsBlank = entry.Tracks[position].Track == lowTrack
+			}
+		}))
+		time.Sleep(3 * time.Second)
+		require.Equal(s.t, newTrackSet(middleTrack, lowTrack), v.Available())
+		first := h.newest.Load()
+		h.editEntry.Store(nil)
+		time.Sleep(withdrawalTime)
+		require.Equal(s.t, newTrackSet(lowTrack), v.Available())
+		v.requireComplete(middleTrack, first, h.newest.Load()-1, steadyPause)
+		time.Sleep(3 * time.Second)
+		require.Equal(s.t, newTrackSet(lowTrack), v.Reachable())
 	})
 }

@@ -122,6 +122,7 @@ func (s *stream) releaseRows() {
 		s.window.compactRecord(r.index-1, s.hub.Tier == TierEdge)
 		if s.hub.Tier != TierReplica {
 			s.meter.measureRelease(r)
+			s.placement.observeEntry(r.entry)
 			s.route.observeRelease(r)
 			s.repair.observeRelease(r)
 		}

@@ -10,8 +10,8 @@ const (
 	presentEntries = 10
 )
 
-// absences finds the renditions that the host's uplink does not carry while it
-// carries others, so that viewers change to one that has video.
+// absences finds the renditions that the host has stopped, or that its uplink does not carry, while
+// it sends others, so that viewers change to one that has video.
 type absences struct {
 	withdrawn media.TrackSet
 	// streaks counts the consecutive entries that contradict withdrawn.
@@ -23,14 +23,14 @@ func (a *absences) update(entry *media.IndexEntry) media.TrackSet {
 	var declared, present media.TrackSet
 	for _, trackEntry := range entry.Tracks {
 		if trackEntry.Track.IsVideo() {
-			if declared = declared.With(trackEntry.Track); trackEntry.Present {
+			if declared = declared.With(trackEntry.Track); trackEntry.HasPicture() {
 				present = present.With(trackEntry.Track)
 			}
 		}
 	}
 	for track := range declared.All() {
 		// A transcoder does not fail by turns, as an uplink does, and its viewers have no other rendition.
-		if trackEntry, _ := entry.FindTrack(track); trackEntry.IsDerived && trackEntry.Present {
+		if trackEntry, _ := entry.FindTrack(track); trackEntry.IsDerived && trackEntry.HasPicture() {
 			a.withdrawn = a.withdrawn.Without(track)
 		}
 		if present == 0 || present.Contains(track) != a.withdrawn.Contains(track) {

@@ -64,7 +64,10 @@ func (c *frameCursor) passIndex(entry *media.IndexEntry, track media.Track) {
 	if entry.Session != c.session && (entry.Session != 0 || trackEntry.Present) {
 		c.session, c.nextFrame = entry.Session, 0
 	}
-	c.nextFrame, c.end = max(c.nextFrame, trackEntry.EndFrame()), max(c.end, trackEntry.Start()+trackEntry.Duration())
+	// Derived frames have the numbers of their source. The host may use the same track before or after them, with its own.
+	if c.end = max(c.end, trackEntry.Start()+trackEntry.Duration()); !trackEntry.IsDerived {
+		c.nextFrame = max(c.nextFrame, trackEntry.EndFrame())
+	}
 	if trackEntry.FrameCount > 0 {
 		c.frameDuration = trackEntry.Duration() / time.Duration(trackEntry.FrameCount)
 	}
@@ -83,7 +86,7 @@ const (
 // measureCoverage needs only the entry, so a part that chunks have delivered is never awaited.
 func (c *frameCursor) measureCoverage(entry *media.IndexEntry, track media.Track) coverage {
 	trackEntry, isDeclared := entry.FindTrack(track)
-	if !isDeclared || media.GenerationOf(entry.Index) != c.generation {
+	if !isDeclared || trackEntry.IsDerived || media.GenerationOf(entry.Index) != c.generation {
 		return coverageNone
 	}
 	isNumbered := entry.Session != 0 && trackEntry.Present

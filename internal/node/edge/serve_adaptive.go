@@ -116,9 +116,10 @@ func (e *exchange) isStreaming(now time.Time) bool {
 }
 
 func (e *exchange) buildLadder(formats *formats, now time.Time) (ladder adaptation.Ladder) {
-	for track := range e.push.offered.All() {
-		if track.IsVideo() && formats[track] != nil && track >= min(e.push.request.MaxRendition, formats.findLowestRendition()) {
-			ladder[track.Rendition()] = e.estimateBitrate(formats, track, now)
+	// The lowest rendition that is offered passes the viewer's limit.
+	for rendition, hasLower := media.MaxRenditions-1, false; rendition >= 0; rendition-- {
+		if track := media.VideoTrack(rendition); e.push.offered.Contains(track) && formats[track] != nil && (track >= e.push.request.MaxRendition || !hasLower) {
+			ladder[rendition], hasLower = e.estimateBitrate(formats, track, now), true
 		}
 	}
 	return ladder

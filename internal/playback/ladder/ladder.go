@@ -100,7 +100,7 @@ type Rendition struct {
 // Ladder selects the rendition to request. It steps down at once, and up after
 // a measurement shows room. The caller applies each step at a keyframe.
 type Ladder struct {
-	// MaxBitrate, unless 0, makes SetRenditions omit those with a higher Bitrate, except the lowest.
+	// MaxBitrate, unless 0, makes SetRenditions omit those with a higher Bitrate, except Lowest.
 	MaxBitrate int
 	// FollowsEdge is true if the edge substitutes a lower rendition for one that is
 	// unavailable, and returns to it. The caller passes each change to Follow. Browsers
@@ -131,6 +131,8 @@ type Ladder struct {
 	slowSince, constrainedTime time.Duration
 
 	dwell, joinTime, lastSwitch, lastStepUp time.Duration
+	// displacementTime is when the current rendition last became unavailable.
+	displacementTime time.Duration
 	// The credit at any time is the time since creditTime.
 	creditTime    time.Duration
 	probeInterval time.Duration
@@ -144,7 +146,7 @@ type Ladder struct {
 func New(initialBandwidth int) Ladder {
 	ladder := Ladder{
 		current: AudioOnly, requested: AudioOnly, dwell: minDwell, probeInterval: minProbeInterval,
-		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never,
+		slowSince: never, constrainedTime: never, lastSwitch: never, lastStepUp: never, displacementTime: never,
 		delegationTime: never, overloadTime: never, overrideTime: never, ownDuration: minOwnDuration,
 	}
 	ladder.throughput.initial = math.Inf(1)
@@ -202,6 +204,12 @@ func (l *Ladder) Highest() (highest int) {
 	return highest
 }
 
+// ExceedsMaxBitrate reports whether no rendition within MaxBitrate is available.
+func (l *Ladder) ExceedsMaxBitrate() bool {
+	lowest := l.Lowest()
+	return l.MaxBitrate > 0 && lowest != AudioOnly && l.renditions[lowest].Bitrate > l.MaxBitrate
+}
+
 // ObserveSession records, before SetRenditions, that byteCount bytes of the join's session arrived in duration, after its first packet.
 func (l *Ladder) ObserveSession(byteCount int, duration time.Duration) {
 	if l.isMeasured = byteCount >= minSessionBytes && duration >= minSessionDuration; l.isMeasured {
@@ -217,7 +225,7 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	formerLowest := l.findLowest(false)
 	hadVideo := formerLowest != AudioOnly
 	l.renditions = append(l.renditions[:0], renditions...)
-	for index := range l.findLowest(false) {
+	for index := range l.Lowest() {
 		if l.MaxBitrate > 0 && l.renditions[index].Bitrate > l.MaxBitrate {
 			l.renditions[index] = Rendition{}
 		}
@@ -239,6 +247,7 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 		return
 	}
 	if hadVideo {
+		l.displacementTime = now
 		l.switchTo(now, l.selectVideo(upHeadroom))
 		return
 	}
@@ -503,7 +512,9 @@ func (l *Ladder) switchTo(now time.Duration, rendition int) {
 	if rendition == AudioOnly || rendition == l.lastVideo {
 		return
 	}
-	if l.lastVideo = rendition; !l.isJoining(now) {
+	// A rendition's absence is no oscillation of the ladder. The step that it forces, and those that correct a step up beyond the link, are free.
+	isForced := now == l.displacementTime || now-l.displacementTime < failureWindow && rendition > l.lastVideo
+	if l.lastVideo = rendition; !l.isJoining(now) && !isForced {
 		l.creditTime = min(max(l.creditTime, now-maxCredit), now) + switchCost
 	}
 }
