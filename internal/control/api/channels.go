@@ -50,7 +50,7 @@ type channelSettings struct {
 }
 
 func (c channelSettings) applyTo(channel *cluster.Channel) error {
-	if c.Private != nil && *c.Private && !channel.Private {
+	if c.Private != nil && *c.Private != channel.Private {
 		channel.AccessVersion++
 	}
 	channel.Private, channel.Ended = *cmp.Or(c.Private, &channel.Private), *cmp.Or(c.Ended, &channel.Ended)

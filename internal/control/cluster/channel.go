@@ -67,7 +67,7 @@ type Channel struct {
 	Private bool `json:"private,omitempty"`
 	// RevokedSubjects, which is sorted, has the subjects whose playback tokens are refused.
 	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
-	// AccessVersion counts the changes that withdrew viewers' access. The origin
+	// AccessVersion counts the changes of Private and the revocations of subjects. The origin
 	// writes it into each entry, and an edge with an older record withholds the entry.
 	AccessVersion uint64 `json:"access_version,omitempty"`
 	// Ended channels accept no host and serve no live media.

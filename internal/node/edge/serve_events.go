@@ -77,11 +77,19 @@ func (e *exchange) pollEvents(output *httpserver.Output, current *view, now time
 		return e.waitOrFail(output, now, failureUnknownEvents)
 	}
 	record := e.channel.record.Load()
+	// Making a channel public raises its version, so an entry with a lower one may have been private.
+	minAccessVersion := record.AccessVersion
+	if record.Private || e.selectToken(record) != "" {
+		minAccessVersion = 0
+	}
 	page.Events = []push.PastEvent{}
 	for _, entry := range entries {
 		// The replicas' records of the channel may be newer or older than this node's.
 		if entry.AccessVersion > record.AccessVersion || media.GenerationOf(entry.Index) > record.Generation {
 			return e.waitOrFail(output, now, failureStaleDirectory)
+		}
+		if entry.AccessVersion < minAccessVersion {
+			continue
 		}
 		for _, event := range entry.Events {
 			if media.GenerationOf(entry.Index) >= getOldestGeneration(record) && e.eventRange.fromSequence <= event.Sequence && event.Sequence < e.eventRange.toSequence {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/auth"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/ingest"
@@ -93,6 +94,29 @@ func TestEventsAfterAnUnknownChangeOfAccessAreUnavailable(t *testing.T) {
 	f.waitUntil("the replicas are read", func() bool { return readCount.Load() > 0 })
 	f.advanceClock(requestTimeout)
 	assert.Equal(t, http.StatusServiceUnavailable, (<-response).status)
+}
+
+func TestEventsFromBeforeAChannelWasMadePublicNeedAToken(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.cluster.PutChannel(cluster.Channel{ID: testChannel, AccessVersion: 1, ReplicaSet: cluster.ReplicaSet{Generation: 1}})
+	f.waitUntil("the channel has the record", func() bool { return f.openChannel().record.Load().AccessVersion == 1 })
+	firstPublicIndex := media.FirstIndex(1) + 5
+	f.saveEvents(10, func(entry *media.IndexEntry) {
+		if entry.Index >= firstPublicIndex {
+			entry.AccessVersion = 1
+		}
+	})
+	entries := f.timeline.Entries
+	require.Equal(t, []uint64{firstPublicIndex}, f.listEvents(entries[4], entries[6]))
+
+	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
+	require.NoError(t, err)
+	from := entries[4].CaptureTime.UnixMicro()
+	for token, expectedCount := range map[string]int{token: 1, "invalid": 0} {
+		var page push.EventPage
+		require.NoError(t, json.Unmarshal([]byte(f.get("events?from_us=%d&to_us=%d&token=%s", from, from+1, token).body), &page))
+		require.Len(t, page.Events, expectedCount)
+	}
 }
 
 func TestViewerThatMissedAnOperatorsEndGetsTheLastEvents(t *testing.T) {
