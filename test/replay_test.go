@@ -132,6 +132,7 @@ func TestReplayOfAnEncodersShowWithoutAnArchive(t *testing.T) {
 		replayed, _ := decodeFrames(t, show.ReplayURL+"?token="+token)
 		require.Len(t, replayed, 14*30)
 		api.call(200, "PATCH /v1/channels/auction", `{"private": false}`)
+		require.Contains(t, waitForBody(t, show.ReplayURL+"?token="+token), "token/"+token+"/", "the channel may become private again")
 	})
 	t.Run("the figures survive the loss of the origin and restarts", func(t *testing.T) {
 		show = waitForShows(t, running, "auction", func(shows []client.Show) bool { return shows[0].PeakViewers == 2 && shows[0].FirstFrame != nil })[0]

@@ -10,7 +10,7 @@
 //     change of the node's health to SetCondition.
 //  2. It sends the Request of PlanPoll to the neighbors that PlanPoll names. It
 //     passes each one's MakeOffer to SetOffer, or a failure to SetUnreachable.
-//  3. For each new join it calls DecideJoin.
+//  3. For each new join it calls ExpectBitrate and DecideJoin.
 //  4. While MoveCount is positive, it calls TakeMove for one viewer after another.
 //
 // A viewer is sent to a neighbor only within that neighbor's offer, unless the
@@ -170,7 +170,7 @@ func (c *Controller) SetCondition(condition Condition) { c.condition = condition
 
 // Update takes the measurement of the Interval that ends at now.
 func (c *Controller) Update(now time.Duration, sample Sample) {
-	c.egress.update(now, sample.Audiences, sample.ViewerCount)
+	c.egress.update(now, sample.Audiences, sample.StreamingViewerCount)
 	c.load.update(sample, weighViewers(sample, c.writeInterval))
 	c.updateWriteInterval(sample)
 	c.neighbors.advance(now)
@@ -235,9 +235,9 @@ func (c *Controller) mayBeOverloaded(now time.Duration) bool {
 	return now-c.growthTime <= impairmentDelay
 }
 
-// updateExcess counts the viewers beyond the number at which the node's processors or its stated limit make it full.
+// updateExcess counts the viewers beyond the number at which the node's processors or its stated limits make it full.
 func (c *Controller) updateExcess(now time.Duration) {
-	count := c.viewerCount - c.load.findViewerLimit(false)
+	count := c.viewerCount - min(c.load.findViewerLimit(false), c.egress.viewerLimit())
 	if now-c.withinLimitTime > excessDelay {
 		count = min(count, c.excessCount) // A sample includes LL-HLS viewers for seconds after their move.
 	}

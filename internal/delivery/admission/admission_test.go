@@ -618,10 +618,8 @@ func TestRecommendationsKeepASlowMachineFromRedirecting(t *testing.T) {
 }
 
 func TestViewersBeyondTheEgressCapacityAreMoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-26", func(t *testing.T) {
-		m := newModel(Limits{EgressBitsPerSecond: 100e6}, 10_000, "wa0", "wb0")
-		m.nodes[0].viewerCount = 400
-		m.run(20*time.Second, nil)
-		require.LessOrEqual(t, m.nodes[0].viewerCount*testLadder[len(testLadder)-1], int(100e6))
-	})
+	m := newModel(Limits{EgressBitsPerSecond: 100e6}, 10_000, "wa0", "wb0")
+	m.nodes[0].viewerCount = 400
+	m.run(20*time.Second, nil)
+	require.LessOrEqual(t, m.nodes[0].viewerCount*testLadder[len(testLadder)-1], int(100e6))
 }

@@ -15,6 +15,10 @@ const (
 	// and viewers have had raiseDelay to follow the last change.
 	raiseUtilization = 0.8
 	raiseDelay       = 3 * time.Second
+	// chunkOverheadBitrate is what the headers of a viewer's chunks add to those of its parts, in bit/s.
+	chunkOverheadBitrate = 63_000
+	// Chunks end if they would exceed the capacity, and return once they would leave the egress at chunkReturnUtilization.
+	chunkReturnUtilization = 0.96
 )
 
 // Audience is the viewers of one channel, or of several with the same ladder.
@@ -23,6 +27,9 @@ type Audience struct {
 	Bitrates []int
 	// ViewerCounts has the number of viewers that request each of Bitrates.
 	ViewerCounts []int
+	// ReservedBitrate, for viewers without video, is that of their channel's lowest rendition. The
+	// node's own congestion may have taken their video, and they return to it without a join.
+	ReservedBitrate int
 }
 
 // selectRendition returns the index of the best rendition that maxBitrate allows.
@@ -40,23 +47,45 @@ type egressAllocator struct {
 	capacity   float64
 	maxBitrate int
 	changeTime time.Duration
-	// load is the share of the usable capacity that viewerCount viewers would take
-	// with no rendition withheld, and minLoad with all but the lowest.
+	// load is the share of the usable capacity that the viewerCount viewers of the audiences
+	// would take with no rendition withheld, and minLoad with the lowest rendition each.
 	load, minLoad float64
 	viewerCount   int
+	// displacedChunkViewers, unless 0, is the number of viewers whose chunk headers did not fit.
+	displacedChunkViewers int
 }
 
-func (a *egressAllocator) update(now time.Duration, audiences []Audience, viewerCount int) {
+func (a *egressAllocator) update(now time.Duration, audiences []Audience, streamingViewerCount int) {
 	if a.capacity == 0 {
 		*a = egressAllocator{maxBitrate: NoMaxBitrate, changeTime: never}
 		return
 	}
 	usable := maxEgressUtilization * a.capacity
-	a.load, a.minLoad, a.viewerCount = a.predictEgress(audiences, NoMaxBitrate)/usable, a.predictEgress(audiences, 0)/usable, viewerCount
+	a.minLoad, a.viewerCount = 0, 0
+	for _, audience := range audiences {
+		for _, count := range audience.ViewerCounts {
+			a.minLoad += float64(count) * float64(max(audience.Bitrates[len(audience.Bitrates)-1], audience.ReservedBitrate)) / usable
+			a.viewerCount += count
+		}
+	}
+	a.load = max(a.predictEgress(audiences, NoMaxBitrate)/usable, a.minLoad)
 	if a.predictEgress(audiences, a.maxBitrate) > usable {
 		a.setMaxBitrate(now, a.findMaxBitrate(audiences, usable))
 	} else if a.maxBitrate != NoMaxBitrate && now-a.changeTime >= raiseDelay {
 		a.setMaxBitrate(now, max(a.maxBitrate, a.findMaxBitrate(audiences, raiseUtilization*a.capacity)))
+	}
+	egress := a.predictEgress(audiences, a.maxBitrate)
+	if egress+float64(streamingViewerCount)*chunkOverheadBitrate > a.capacity {
+		a.displacedChunkViewers = max(a.displacedChunkViewers, streamingViewerCount)
+	} else if egress+float64(min(a.displacedChunkViewers, a.viewerCount))*chunkOverheadBitrate <= chunkReturnUtilization*a.capacity {
+		a.displacedChunkViewers = 0
+	}
+}
+
+// ExpectBitrate takes the lowest bitrate of the channel of the next join. It limits a crowd that arrives before any viewer is sampled.
+func (c *Controller) ExpectBitrate(bitrate int) {
+	if a := &c.egress; a.capacity > 0 && a.viewerCount == 0 && bitrate > 0 {
+		a.minLoad, a.viewerCount = float64(bitrate)/(maxEgressUtilization*a.capacity), 1
 	}
 }
 
@@ -98,8 +127,8 @@ func (a *egressAllocator) findMaxBitrate(audiences []Audience, budget float64) i
 	return maxBitrate
 }
 
-// viewerLimit returns the number of viewers that fit at the lowest renditions.
-func (a *egressAllocator) viewerLimit() int { return extrapolate(a.viewerCount, a.minLoad) }
+// viewerLimit returns the number of viewers that fit at the lowest renditions, and at least 1.
+func (a *egressAllocator) viewerLimit() int { return max(1, extrapolate(a.viewerCount, a.minLoad)) }
 
 // extrapolate returns the number of viewers at a load of 1, given that viewerCount cause load.
 func extrapolate(viewerCount int, load float64) int {

@@ -30,6 +30,8 @@ func weighViewers(sample Sample, writeInterval time.Duration) float64 {
 // The load of other programs does not count, since longer chunks would hardly lower it.
 func (c *Controller) updateWriteInterval(sample Sample) {
 	switch load := c.load.measureProcessors(); {
+	case c.egress.displacedChunkViewers > 0:
+		c.writeInterval = min(MaxWriteInterval, max(frameInterval, c.writeInterval)+lengthenStep)
 	case load < shortenLoad && c.reduction == 0:
 		c.writeInterval = max(0, c.writeInterval-shortenStep)
 	case load < lengthenLoad || sample.StreamingViewerCount == 0 || sample.ViewerCount < minViewerLimit:

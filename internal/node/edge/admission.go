@@ -171,8 +171,9 @@ func (a *admitter) checkJoin(request *httpserver.Request, channel, token string)
 	digits, _ := findParameter(request.Query, redirectsParameter)
 	redirectCount, _ := parseNumber(digits, 10)
 	redirectCount = min(redirectCount, admission.MaxRedirects)
-	members := a.loadNeighborhood().Members
+	members, bitrate := a.loadNeighborhood().Members, a.service.findLowestBitrate(channel)
 	a.mutex.Lock()
+	a.controller.ExpectBitrate(bitrate)
 	decision := a.controller.DecideJoin(a.readClock(), int(redirectCount))
 	a.mutex.Unlock()
 	if target, found := members.FindNode(decision.Target); found {

@@ -531,13 +531,11 @@ func TestFullNodeRefusesANewViewerWhoClaimsToReconnect(t *testing.T) {
 }
 
 func TestStockPlayerWithAValidTokenContinuesWhenTheChannelBecomesPrivate(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-21", func(t *testing.T) {
-		f := newFixture(t, servicetest.Options{})
-		f.putParts(8)
-		token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
-		require.NoError(t, err)
-		playlistURL := f.formatURL("%s", listURIs(f.get("index.m3u8?token=%s", token).body)[0])
-		f.makePrivate()
-		require.Equal(t, http.StatusOK, f.getURL(playlistURL+"?_HLS_msn=0").status)
-	})
+	f := newFixture(t, servicetest.Options{})
+	f.putParts(8)
+	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
+	require.NoError(t, err)
+	playlistURL := f.formatURL("%s", listURIs(f.get("index.m3u8?token=%s", token).body)[0])
+	f.makePrivate()
+	require.Equal(t, http.StatusOK, f.getURL(playlistURL+"?_HLS_msn=0").status)
 }

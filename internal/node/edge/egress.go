@@ -16,6 +16,24 @@ func (f *formats) getTotalBitrate(track media.Track) int {
 	return bitrate
 }
 
+// getLowestBitrate returns getTotalBitrate of the lowest rendition, or 0 if f has no video.
+func (f *formats) getLowestBitrate() int {
+	if track := f.findLowestRendition(); track.IsVideo() {
+		return f.getTotalBitrate(track)
+	}
+	return 0
+}
+
+// findLowestBitrate returns getLowestBitrate of the channel with id, or 0 if the node has no entry of it.
+func (s *Service) findLowestBitrate(id string) int {
+	if channel := s.findChannel(id); channel != nil {
+		if newest := channel.view.Load().newest(); newest != nil {
+			return newest.formats.getLowestBitrate()
+		}
+	}
+	return 0
+}
+
 // withholdRenditions returns available without the renditions that the node's
 // egress cannot carry. The lowest of them always remains.
 func (a *admitter) withholdRenditions(available media.TrackSet, formats *formats) media.TrackSet {
@@ -74,7 +92,7 @@ func (c *channel) appendAudiences(audiences []admission.Audience, formats *forma
 		audiences = append(audiences, video)
 	}
 	if count := remaining + hlsViewers[media.TrackAudio] + hlsViewers[media.TrackSlate]; count > 0 && formats[media.TrackAudio] != nil {
-		audiences = append(audiences, admission.Audience{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{count}})
+		audiences = append(audiences, admission.Audience{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{count}, ReservedBitrate: formats.getLowestBitrate()})
 	}
 	return audiences
 }

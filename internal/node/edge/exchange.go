@@ -214,17 +214,24 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 		return failureClosed
 	}
 	if isNewJoin {
-		// Clients omit the Authorization header when they follow a redirect to another origin.
-		var token string
-		if record.Private && e.grant.token == string(request.BearerToken) {
-			token = e.grant.token
-		}
-		if failure := e.service.admission.checkJoin(request, id, token); failure != nil {
+		if e.resource == resourceSession && e.join.awaitsShow && e.service.canDeferJoin(id, e.startTime) {
+			e.join.deferred = request.Clone()
+		} else if failure := e.checkJoin(request, record); failure != nil {
 			return failure
 		}
 	}
 	e.channel = e.service.openChannel(record, e.startTime)
 	return nil
+}
+
+// checkJoin returns the redirect or refusal of request, or nil.
+func (e *exchange) checkJoin(request *httpserver.Request, record *cluster.Channel) *failure {
+	// Clients omit the Authorization header when they follow a redirect to another origin.
+	var token string
+	if e.grant.token == string(request.BearerToken) {
+		token = e.selectToken(record)
+	}
+	return e.service.admission.checkJoin(request, record.ID, token)
 }
 
 func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {
@@ -323,8 +330,7 @@ func (e *exchange) pollLive(output *httpserver.Output, current *view, now time.T
 	case resourceInit:
 		return e.pollInit(output, current, now)
 	case resourceSession:
-		e.pollSession(output, current, now)
-		return nil
+		return e.pollSession(output, current, now)
 	case resourceReport:
 		e.sendReportSchedule(output)
 		return nil

@@ -180,7 +180,7 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 		e.service.metrics.fallbacks.Inc()
 	case hasSilence && !e.allowsSilence:
 		// The host's audio may still be saved under this index, and is then the canonical content.
-		return e.redirectToSilence(current)
+		return e.redirectToSilence()
 	default:
 		e.sendBody(output, nil, selectMediaType(e.track), e.service.limits.selectCacheControl(slots[0].age(now)))
 	}
@@ -203,9 +203,9 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 }
 
 // redirectToSilence returns a redirect to the request's own path with hls.SilenceQuery.
-func (e *exchange) redirectToSilence(current *view) *failure {
+func (e *exchange) redirectToSilence() *failure {
 	location := "?" + hls.SilenceQuery
-	if token := e.selectToken(current); token != "" && !e.hasTokenInPath {
+	if token := e.selectToken(e.channel.record.Load()); token != "" && !e.hasTokenInPath {
 		location += "&" + auth.TokenParameter + "=" + token
 	}
 	return newFailure(http.StatusTemporaryRedirect, "the host's audio did not arrive in time: "+hls.SilenceQuery+" gives silence", httpserver.NewField("Location", location))

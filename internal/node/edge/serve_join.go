@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -37,9 +39,10 @@ func findMeasurementSize(tracks []push.Track) int {
 	return min(int(float64(topBitrate)/8*measurementDuration.Seconds()), maxMeasurementBytes)
 }
 
-// selectToken returns the token that URLs in the response carry.
-func (e *exchange) selectToken(current *view) string {
-	if current.isPrivate {
+// selectToken returns the token that URLs in the response carry. They keep a valid one on a
+// public channel too, because a stock player reads them once and the channel may become private.
+func (e *exchange) selectToken(record *cluster.Channel) string {
+	if e.grant.token != "" && e.isAuthorized(record, e.service.now()) {
 		return e.grant.token
 	}
 	return ""
@@ -59,15 +62,29 @@ func (f *formats) listTracks() []media.Track {
 	return tracks
 }
 
-func (e *exchange) pollSession(output *httpserver.Output, current *view, now time.Time) {
+// canDeferJoin reports whether a viewer may wait here for the show of the channel with id. It needs no capacity
+// until that starts, and is admitted or redirected then. An unhealthy node redirects it at once.
+func (s *Service) canDeferJoin(id string, now time.Time) bool {
+	channel := s.findChannel(id)
+	return channel != nil && !channel.view.Load().isLive(now, s.limits) && s.health.Load().getCondition() == admission.Healthy
+}
+
+func (e *exchange) pollSession(output *httpserver.Output, current *view, now time.Time) *failure {
 	e.channel.requireShowCheck(current, now.Add(-idleCheckInterval), now)
 	if (!current.isWarm || e.join.awaitsShow && !current.isLive(now, e.service.limits)) && now.Sub(e.startTime) < sessionTimeout {
 		output.Wait(&e.channel.signal, httpserver.Topic(media.TrackIndex))
-		return
+		return nil
+	}
+	// After sessionTimeout a redirect could be too late. The viewer then gets no position, and asks again at once.
+	hasMedia := current.isLive(now, e.service.limits) && (e.join.deferred == nil || now.Sub(e.startTime) < sessionTimeout)
+	if hasMedia && e.join.deferred != nil {
+		if failure := e.checkJoin(e.join.deferred, e.channel.record.Load()); failure != nil {
+			return failure
+		}
 	}
 	self := e.service.getSelf()
 	baseURL := e.join.getBaseURL(self)
-	channelURL := push.ChannelURL(baseURL, e.channel.id, e.selectToken(current))
+	channelURL := push.ChannelURL(baseURL, e.channel.id, e.selectToken(e.channel.record.Load()))
 	session := push.Session{
 		Version: push.Version, Channel: e.channel.id, State: push.StateHealthy,
 		Edge:                   describeEdge(self, baseURL),
@@ -79,7 +96,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 	if current.status.isDegraded {
 		session.State = push.StateDegraded
 	}
-	if current.isLive(now, e.service.limits) {
+	if hasMedia {
 		e.describeMedia(&session, current, now)
 	}
 	e.join.describePath(&session)
@@ -89,6 +106,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 	}
 	e.sendBody(output, body, typeJSON, fieldNoStore)
 	output.AddFields(fieldAllowTiming)
+	return nil
 }
 
 func (e *exchange) describeMedia(session *push.Session, current *view, now time.Time) {

@@ -62,13 +62,13 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 	}
 	// Local URIs are relative, because a proxy may add a prefix to the path.
 	pathways := []hls.Pathway{{ID: hls.LocalPathway}}
-	if token := e.selectToken(current); token != "" && !e.hasTokenInPath {
+	if token := e.selectToken(e.channel.record.Load()); token != "" && !e.hasTokenInPath {
 		pathways[0].Prefix = tokenDirectory + token + "/"
 	}
 	// Shaka steers only among listed pathways. Other clients get clones, because those
 	// without steering would take the pathways for further variants.
 	if e.isInPage() {
-		pathways = append(pathways, e.listAlternatePathways(current)...)
+		pathways = append(pathways, e.listAlternatePathways()...)
 	}
 	entries := hls.SelectWindow(current.listEntries(), e.service.limits.maxContentAge)
 	playlist := hls.Multivariant{
@@ -128,9 +128,9 @@ func (w window) listEntries() []*media.IndexEntry {
 
 // listAlternatePathways returns the same pathways for every request of a channel, because
 // a player keeps the first definition of each and needs the one that it is using.
-func (e *exchange) listAlternatePathways(current *view) (pathways []hls.Pathway) {
+func (e *exchange) listAlternatePathways() (pathways []hls.Pathway) {
 	for _, node := range e.service.admission.listStableAlternates(e.channel.id) {
-		pathways = append(pathways, hls.Pathway{ID: "node-" + node.Name, Prefix: push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(current))})
+		pathways = append(pathways, hls.Pathway{ID: "node-" + node.Name, Prefix: push.ChannelURL(selectURL(node, e.join.isTLS), e.channel.id, e.selectToken(e.channel.record.Load()))})
 	}
 	return pathways
 }
@@ -144,7 +144,7 @@ func (e *exchange) sendSteering(output *httpserver.Output, current *view) {
 		}
 	}
 	manifest := hls.NewSteeringManifest()
-	for _, pathway := range e.listAlternatePathways(current) {
+	for _, pathway := range e.listAlternatePathways() {
 		if manifest.Priority = append(manifest.Priority, pathway.ID); !e.isInPage() {
 			manifest.AddClone(pathway, tracks)
 		}

@@ -147,10 +147,11 @@ func (r *replayServer) prepareResponse(request replayRequest) func(*httpserver.O
 		return r.newFailureResponder(cause)
 	}
 	cacheControl, uriPrefix := fieldNoStore, ""
-	if !record.Private {
-		cacheControl = httpserver.NewField("Cache-Control", "max-age="+strconv.Itoa(int(min(file.Lifetime, maxReplayCacheAge).Seconds())))
-	} else if !request.hasTokenInPath && (request.kind == replay.KindMultivariant || request.kind == replay.KindPlaylist) {
+	check, isPlaylist := exchange{service: r.service, grant: grant{token: request.token}}, request.kind == replay.KindMultivariant || request.kind == replay.KindPlaylist
+	if isPlaylist && !request.hasTokenInPath && check.selectToken(record) != "" {
 		uriPrefix = tokenDirectory + request.token + "/"
+	} else if !record.Private {
+		cacheControl = httpserver.NewField("Cache-Control", "max-age="+strconv.Itoa(int(min(file.Lifetime, maxReplayCacheAge).Seconds())))
 	}
 	if !r.waitForEgress(len(file.Content)) {
 		return r.newFailureResponder(failureReplayYields)
