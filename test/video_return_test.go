@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/testbed/checker"
-
 )
 
 func TestVideoContinuesWhenAHostStopsItsTopRenditions(t *testing.T) {
