@@ -6,15 +6,9 @@ import (
 	"slices"
 )
 
-const (
-	// maxPrivateBytes is the unsent header fields and private bodies of a connection at which it starts no further response.
-	maxPrivateBytes = 128 << 10
-	// maxActiveTargetBytes limits the sum of the targets of a connection's requests in progress, which handlers may copy.
-	maxActiveTargetBytes = 128 << 10
-	// maxStaleBytes limits, for one loop, the unsent bodies that are older than Options.WriteTimeout.
-	// No cache need have them any longer, so slow readers alone may keep them in memory.
-	maxStaleBytes = 64 << 20
-)
+// maxStaleBytes limits, for one loop, the unsent bodies that are older than Options.WriteTimeout.
+// No cache need have them any longer, so slow readers alone may keep them in memory.
+const maxStaleBytes = 64 << 20
 
 // countPrivateBytes returns the unsent bytes of the bodies that only this connection has.
 func (p *http2Protocol) countPrivateBytes() (size int) {

@@ -16,6 +16,10 @@ const (
 	maxHostBytes = 255 + len(":65535")
 	// maxConcurrentStreams limits the requests in progress on an HTTP/2 connection.
 	maxConcurrentStreams = 100
+	// maxPrivateBytes is the unsent header fields and private bodies of a connection at which it starts no further response.
+	maxPrivateBytes = 128 << 10
+	// maxActiveTargetBytes limits the sum of the targets of a connection's requests in progress, which handlers may copy.
+	maxActiveTargetBytes = 128 << 10
 	// unsentLowWatermark is TCP_NOTSENT_LOWAT. Bytes in the kernel can be neither
 	// dropped nor overtaken, so a slow reader's backlog stays in the Exchange.
 	unsentLowWatermark = 16 << 10

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,8 @@ func serveStandard(ctx context.Context, options Options, listeners []Listener) e
 			ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 			ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 				return context.WithValue(ctx, connectionKey{}, &standardConnection{
-					socket: exclusiveSocket{Socket: configureConnection(connection), remoteAddress: connection.RemoteAddr()},
+					socket:        exclusiveSocket{Socket: configureConnection(connection), remoteAddress: connection.RemoteAddr()},
+					privateOutput: privateOutput{changed: sync.NewCond(&sync.Mutex{})},
 				})
 			},
 		}
@@ -55,6 +57,9 @@ type connectionKey struct{}
 type standardConnection struct {
 	handlerValue, budgetValue atomic.Int64
 	socket                    exclusiveSocket
+	privateOutput             privateOutput
+	// targetBytes is the sum of the targets of the requests in progress.
+	targetBytes atomic.Int64
 }
 
 type standardHandler struct{ options Options }
@@ -64,8 +69,13 @@ func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		writer.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	connection, targetSize := request.Context().Value(connectionKey{}).(*standardConnection), int64(len(request.RequestURI))
+	defer connection.targetBytes.Add(-targetSize)
+	if connection.targetBytes.Add(targetSize) > maxActiveTargetBytes {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	exchange := h.options.NewExchange()
-	connection := request.Context().Value(connectionKey{}).(*standardConnection)
 	converted := Request{
 		Method: []byte(request.Method), Path: []byte(request.URL.EscapedPath()), Query: []byte(request.URL.RawQuery),
 		Host: []byte(request.Host), IsTLS: request.TLS != nil, BudgetValue: &connection.budgetValue,
@@ -88,9 +98,16 @@ func (h standardHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 
 	waiter := &goroutineWaiter{woken: make(chan struct{}, 1)}
 	defer waiter.listenTo(nil)
-	for output := (Output{}); ; output.reset() {
-		exchange.Poll(&output)
-		if h.writeOutput(writer, &output) != nil || output.isDone || output.status != 0 && request.Method == http.MethodHead {
+	for output, hasStarted := (Output{}), false; ; output.reset() {
+		heldBytes := 0
+		if hasStarted {
+			exchange.Poll(&output)
+		} else {
+			heldBytes = connection.privateOutput.pollFirst(exchange, &output)
+			hasStarted = output.status != 0
+		}
+		err := h.writeOutput(writer, &output)
+		if connection.privateOutput.release(heldBytes); err != nil || output.isDone || output.status != 0 && request.Method == http.MethodHead {
 			return
 		}
 		if output.signal != nil && !waiter.waitFor(request.Context(), output.signal, output.topic) {
