@@ -1,6 +1,8 @@
 package timeline
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestEventDuringAShortReconnectKeepsItsTime(t *testing.T) {
@@ -44,18 +45,38 @@ func TestEventsBeforeTheEndOfAStalledShowKeepTheirTimes(t *testing.T) {
 }
 
 func TestEventDoesNotWaitForTheMediaOfASlowUplink(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-24", func(t *testing.T) {
-		const showDuration, eventTime, requestTimeout = 40 * time.Second, 25 * time.Second, 8 * time.Second
-		s, audio := newSimulation(t), generateAudio(48000, 0, showDuration)
-		for _, frame := range audio {
-			frame.sendAt = frame.sendAt * 5 / 3
+	const showDuration, requestTimeout = 60 * time.Second, 8 * time.Second
+	for _, hasVideo := range []bool{false, true} {
+		for _, slowdownPercent := range []time.Duration{110, 167, 400} {
+			for _, firstEventTime := range []time.Duration{2 * time.Second, 9 * time.Second, 25 * time.Second} {
+				t.Run(fmt.Sprint(hasVideo, int(slowdownPercent), firstEventTime), func(t *testing.T) {
+					s, frames := newSimulation(t), generateAudio(48000, 0, showDuration)
+					if hasVideo {
+						frames = append(frames, generateFrames(newVideoConfig(media.TrackVideo0, 1280, 720), 30, 30, 0, showDuration)...)
+					}
+					for _, frame := range frames {
+						frame.sendAt = frame.sendAt * slowdownPercent / 100
+					}
+					slices.SortStableFunc(frames, func(a, b *hostFrame) int { return cmp.Compare(a.sendAt, b.sendAt) })
+					takeFrames := func(end time.Duration) (taken []*hostFrame) {
+						count := slices.IndexFunc(frames, func(frame *hostFrame) bool { return frame.sendAt > end })
+						taken, frames = frames[:count], frames[count:]
+						return taken
+					}
+					s.publish(takeFrames(firstEventTime))
+					for eventCount := 1; eventCount <= 4; eventCount++ {
+						addedAt := s.getTime()
+						require.NoError(t, s.cutter.AddEvent(media.Event{ID: fmt.Sprint(eventCount)}, addedAt))
+						s.sendFrames(takeFrames(s.now + requestTimeout - 2*time.Second))
+						require.Equal(t, eventCount, s.countEntries(func(entry *media.IndexEntry) bool { return len(entry.Events) > 0 }))
+						require.Equal(t, 1, s.countEntries(func(entry *media.IndexEntry) bool {
+							return len(entry.Events) > 0 && entry.CaptureTime.Add(entry.Events[0].Time-entry.Start).Equal(addedAt)
+						}))
+					}
+					s.sendFrames(frames)
+					s.finish(true)
+				})
+			}
 		}
-		countSent := func(end time.Duration) int {
-			return slices.IndexFunc(audio, func(frame *hostFrame) bool { return frame.sendAt > end })
-		}
-		s.publish(audio[:countSent(eventTime)])
-		require.NoError(t, s.cutter.AddEvent(media.Event{ID: "close"}, s.getTime()))
-		s.sendFrames(audio[countSent(eventTime):countSent(eventTime+requestTimeout)])
-		require.Equal(t, 1, s.countEntries(func(entry *media.IndexEntry) bool { return len(entry.Events) > 0 }))
-	})
+	}
 }

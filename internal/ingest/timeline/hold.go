@@ -16,6 +16,9 @@ const (
 	maxFillerDuration = 3500 * time.Millisecond
 	// maxLiveLateness is how far behind the timeline a host may be for hold entries to stop.
 	maxLiveLateness = time.Second
+	// An event that has waited for minEventWait does not wait for media that is maxEventMediaAge old, which no edge lists.
+	minEventWait     = time.Second
+	maxEventMediaAge = 5 * time.Second
 	// closingHoldDuration is the length of an entry that only ends a show, carries backlog records or precedes a jump.
 	closingHoldDuration = 40 * time.Millisecond
 )
@@ -49,14 +52,27 @@ func (c *Cutter) planHold(duration time.Duration) cut {
 	return next
 }
 
+// findMissingDuration returns how far the timeline is behind the host's position without a backlog.
+func (c *Cutter) findMissingDuration(now time.Time) time.Duration {
+	return c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag - c.findHead()
+}
+
+// writeHoldsForEvents treats a host whose uplink has fallen far behind as silent once an event waits. Its late frames go into backlog records.
+func (c *Cutter) writeHoldsForEvents(now time.Time) {
+	if len(c.events) == 0 || !c.IsLive() || now.Sub(c.events[0].addedAt) < minEventWait {
+		return
+	}
+	if now.Sub(findCaptureEnd(c.last)) >= maxEventMediaAge && c.findMissingDuration(now) >= HoldDelay {
+		c.cutPendingFrames(now, false)
+		c.writeDueHolds(now)
+	}
+}
+
 // writeDueHolds advances the timeline to where the host would be if it had not fallen silent.
 func (c *Cutter) writeDueHolds(now time.Time) {
-	findMissingDuration := func() time.Duration {
-		return c.progressPosition + now.Sub(c.progressAt) - holdMargin - c.lag - c.findHead()
-	}
-	for findMissingDuration() >= targetPartDuration {
+	for c.findMissingDuration(now) >= targetPartDuration {
 		next := c.planHold(targetPartDuration)
-		if missing := findMissingDuration(); missing > maxFillerDuration && c.findHead() >= c.earlierChunksEnd {
+		if missing := c.findMissingDuration(now); missing > maxFillerDuration && c.findHead() >= c.earlierChunksEnd {
 			// After a burst, capture times are less far behind than positions.
 			next.skippedDuration = max(min(missing, now.Sub(findCaptureEnd(c.last))-holdMargin)-targetPartDuration, 0)
 			next.isDiscontinuous, c.session.state = true, stateUnmapped

@@ -181,6 +181,7 @@ func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 		c.recordProgress(now)
 		c.streamFrames(input)
 		c.cutReadyEntries(now)
+		c.writeHoldsForEvents(now)
 	}
 	return nil
 }
