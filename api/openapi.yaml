@@ -633,7 +633,7 @@ components:
               from: {$ref: "#/components/schemas/Time"}
               to: {$ref: "#/components/schemas/Time"}
               offset: {type: number}
-              cause: {type: string, enum: [host_outage, not_saved, no_keyframe, off_air, not_transcoded]}
+              cause: {type: string, enum: [host_outage, not_saved, no_keyframe, off_air, not_transcoded, interrupted]}
         parts:
           type: array
           items:

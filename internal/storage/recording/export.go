@@ -34,6 +34,7 @@ const (
 	CauseNotSaved      = mp4file.CauseNotSaved
 	CauseNoKeyframe    = mp4file.CauseNoKeyframe
 	CauseOffAir        = mp4file.CauseOffAir
+	CauseInterrupted   = mp4file.CauseInterrupted
 	CauseNotTranscoded = mp4file.CauseNotTranscoded
 )
 

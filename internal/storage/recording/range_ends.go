@@ -92,13 +92,26 @@ func (t *trackSummary) findPrecedingRun(ctx context.Context) error {
 	} else if t.precedingRun != nil || earliest == nil || earliest.First == 0 {
 		return nil
 	}
-	for record, err := range summary.store.ScanIndex(ctx, summary.selection.Channel, summary.entriesFrom.Add(-media.BacklogReach), summary.entriesFrom) {
+	for end := summary.entriesFrom; ; {
+		start := end.Add(-media.BacklogReach)
+		if hasEntries, err := t.scanPrecedingRuns(ctx, start, end); err != nil {
+			return fmt.Errorf("read the index of channel %s before the range: %w", summary.selection.Channel, err)
+		} else if end = start; t.precedingRun != nil || !hasEntries || start.Before(media.GetSessionStart(earliest.Session)) {
+			t.lastRun = cmp.Or(t.lastRun, t.precedingRun)
+			return nil
+		}
+	}
+}
+
+// scanPrecedingRuns updates precedingRun with the entries that were captured from from until to.
+func (t *trackSummary) scanPrecedingRuns(ctx context.Context, from, to time.Time) (hasEntries bool, _ error) {
+	for record, err := range t.index.store.ScanIndex(ctx, t.index.selection.Channel, from, to) {
 		var runs []Run
 		if err == nil {
 			runs, err = ListRuns(record)
 		}
-		if err != nil {
-			return fmt.Errorf("read the index of channel %s before the range: %w", summary.selection.Channel, err)
+		if hasEntries = true; err != nil {
+			return false, err
 		}
 		for position, run := range runs {
 			if run.Track == t.config.Track && run.Count > 0 && !run.isDerived() && run.state != nil {
@@ -106,8 +119,7 @@ func (t *trackSummary) findPrecedingRun(ctx context.Context) error {
 			}
 		}
 	}
-	t.lastRun = cmp.Or(t.lastRun, t.precedingRun)
-	return nil
+	return hasEntries, nil
 }
 
 // addBoundaryRuns updates the runs of t. Runs overlap where a host has resent frames.

@@ -13,7 +13,6 @@ import (
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
 )
 
@@ -198,18 +197,31 @@ func TestRangesListTheLongLossesAndPausesOfOneTrack(t *testing.T) {
 	}
 }
 
+// The log is the same if the host was idle, and if it sent into a cluster that was down.
 func TestIdleTimeAfterARestartIsNoLoss(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-39", func(t *testing.T) {
-		store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
-		for generation, start := range []time.Time{showStart, showStart.Add(time.Hour)} {
-			cutter, err := timeline.NewCutter(timeline.Options{
-				Channel: "ch0", Log: store, NextIndex: media.FirstIndex(uint32(generation)), ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {},
-			}, start)
-			require.NoError(t, err)
-			publishSession(t, cutter, start, 3*time.Second)
-		}
-		whole, err := store.exportManifest(time.Time{}, time.Time{})
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	for generation, start := range []time.Time{showStart, showStart.Add(time.Hour)} {
+		cutter, err := timeline.NewCutter(timeline.Options{
+			Channel: "ch0", Log: store, NextIndex: media.FirstIndex(uint32(generation)), ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {},
+		}, start)
 		require.NoError(t, err)
-		require.Equal(t, []string{"audio off_air", "v0 off_air"}, listGapTracks(whole, showStart.Add(30*time.Minute)))
-	})
+		publishSession(t, cutter, start, 3*time.Second)
+	}
+	whole, err := store.exportManifest(time.Time{}, time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"audio interrupted", "v0 interrupted"}, listGapTracks(whole, showStart.Add(30*time.Minute)))
+}
+
+func TestRangeFarIntoALongLossHasItsCause(t *testing.T) {
+	const length = 14 * time.Minute
+	store := &cutStore{t: t, payloads: map[media.PartKey][]byte{}}
+	cutter, err := timeline.NewCutter(timeline.Options{Channel: "ch0", Log: store, ReconnectWindow: time.Minute, Acknowledge: func(publish.Acknowledgement) {}}, showStart)
+	require.NoError(t, err)
+	publishFrames(t, cutter, showStart, length, 0, func(frame publish.Frame) bool {
+		return frame.Track == media.TrackAudio || frame.DecodeTime < 4*time.Second || frame.DecodeTime >= length-4*time.Second
+	}, true)
+	from := showStart.Add(length - 30*time.Second)
+	manifest, err := store.exportManifest(from, from.Add(4*time.Second))
+	require.NoError(t, err)
+	require.Equal(t, []string{"v0 not_saved"}, listGapTracks(manifest, from.Add(2*time.Second)))
 }

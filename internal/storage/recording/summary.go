@@ -143,6 +143,9 @@ func findOffAirCause(previous, next *media.IndexRecord) string {
 		return CauseNotSaved
 	case distance > 0 && isOtherShow && !last.Hold && !last.EndOfShow:
 		// The generation has ended while its host was sending, so nothing records when the host stopped.
+		if distance > maxOutage {
+			return CauseInterrupted
+		}
 		return CauseNotSaved
 	case last.EndOfShow || isOtherShow || distance > maxOutage:
 		return CauseOffAir

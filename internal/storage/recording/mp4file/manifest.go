@@ -57,6 +57,8 @@ const (
 	CauseNoKeyframe = "no_keyframe"
 	// CauseOffAir is the time between two shows, which the file leaves out.
 	CauseOffAir = "off_air"
+	// CauseInterrupted means that the log ends while a host is sending, and that nothing shows how long it went on.
+	CauseInterrupted = "interrupted"
 	// CauseNotTranscoded means that no transcoder made the rendition, while the host was sending.
 	CauseNotTranscoded = "not_transcoded"
 )
