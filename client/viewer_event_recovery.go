@@ -101,6 +101,7 @@ func (v *Viewer) observeEventPage(hole eventqueue.Hole, page push.EventPage) {
 		event := TimedEvent{Sequence: past.Sequence, ID: past.ID, Type: past.Type, Time: time.Duration(past.PositionNanoseconds), Data: past.Data}
 		events = append(events, newQueuedEvent(event, dueTime))
 	}
+	v.events.ObserveUnknownEnd(hole, events, page.UnknownEnd)
 	v.events.ObservePage(hole, events, page.NextSequence)
 }
 
@@ -120,6 +121,9 @@ func (r *requester) fetchEventPage(ctx context.Context, conn *httpconn.Conn, edg
 	}
 	if !hole.Since.IsZero() {
 		target += "&from_us=" + strconv.FormatInt(hole.Since.UnixMicro(), 10)
+	}
+	if !hole.IsDeferred {
+		target += "&allow_unknown=1"
 	}
 	if err := r.fetchJSON(conn, target, push.MaxMessageSize, &page); err != nil {
 		conn.Close()

@@ -28,6 +28,8 @@ export interface Hole {
   readonly since: number;
   /** When the player noticed the hole. */
   readonly foundTime: number;
+  /** True if only a silent replica may have events in the hole. Later events do not wait for it. */
+  readonly isDeferred?: boolean;
 }
 
 /** Holds the timed events of a channel until playout reaches them, and releases each once, in order of sequence. */
@@ -42,6 +44,8 @@ export class EventQueue {
   #isInterrupted = false;
   /** In ascending order. The events after the first one wait until it is filled or given up. */
   #holes: Hole[] = [];
+  /** They are requested while holes is empty. */
+  #deferredHoles: Hole[] = [];
   /** The program time of each recent event, by ID, in order of arrival. */
   readonly #programTimes = new Map<string, number>();
 
@@ -54,7 +58,8 @@ export class EventQueue {
   observeEntries(now: number, last: EntryPosition, events: TimedEvent[]): boolean {
     if (this.#newest && last.index <= this.#newest.index) {
       if (!this.#isInterrupted || last.captureTime <= this.#newest.captureTime) return false;
-      [this.#nextSequence, this.#since, this.#holes] = [0, 0, []]; // Another cluster has the channel's name.
+      // Another cluster has the channel's name.
+      [this.#nextSequence, this.#since, this.#holes, this.#deferredHoles] = [0, 0, [], []];
     }
     // The sequence alone tells the events of two shows apart, and a channel that was created again can reuse an ID.
     if ((this.#isInterrupted || this.#newest?.endsShow) && this.#newest?.nextSequence && last.nextSequence > 0)
@@ -91,12 +96,25 @@ export class EventQueue {
 
   /** Returns the hole whose events the player must request next. */
   findHole(): Hole | undefined {
-    return this.#holes[0];
+    return this.#holes[0] ?? this.#deferredHoles[0];
+  }
+
+  /** Returns the list that starts with requested, unless an entry has replaced that hole. */
+  #findList(requested: Hole): Hole[] | undefined {
+    return [this.#holes, this.#deferredHoles].find((list) => list[0] === requested);
+  }
+
+  /** Takes the unknown_to_sequence of a page, or 0. Call it before observePage. */
+  observeUnknownEnd(requested: Hole, events: TimedEvent[], unknownEnd: number): void {
+    const from = Math.max(requested.from, (events.at(-1)?.sequence ?? 0) + 1);
+    const to = Math.min(requested.to || unknownEnd, unknownEnd);
+    if (this.#holes[0] === requested && from < to) this.#deferredHoles.push({ ...requested, from, to, isDeferred: true });
   }
 
   /** Takes the response for requested, a result of findHole. nextSequence is 0 on the last page. */
   observePage(requested: Hole, events: TimedEvent[], nextSequence: number): void {
-    if (this.#holes[0] !== requested) return; // An entry has replaced the hole.
+    const list = this.#findList(requested);
+    if (!list) return;
     const to = requested.to || Infinity;
     let { from } = requested;
     for (const event of events) {
@@ -106,13 +124,13 @@ export class EventQueue {
     }
     from = Math.max(from, nextSequence);
     if (requested.to === 0) this.#nextSequence = from;
-    if (nextSequence <= requested.from || from >= to) this.#holes.shift();
-    else this.#holes[0] = { ...requested, from };
+    if (nextSequence <= requested.from || from >= to) list.shift();
+    else list[0] = { ...requested, from };
   }
 
   /** Takes a failed request for requested. Gives the hole up if an edge has refused it, or has its events no longer. */
   observeFailure(now: number, requested: Hole, isRefusal: boolean): void {
-    if (this.#holes[0] === requested && (isRefusal || now - requested.foundTime >= MAX_EVENT_AGE)) this.#holes.shift();
+    if (isRefusal || now - requested.foundTime >= MAX_EVENT_AGE) this.#findList(requested)?.shift();
   }
 
   /**
@@ -124,7 +142,7 @@ export class EventQueue {
     const isRecent = (otherTime = Infinity) => Math.abs(programTime - otherTime) <= ID_MEMORY;
     if (isRecent(this.#programTimes.get(id))) return;
     for (const [otherId, otherTime] of this.#programTimes) {
-      if (this.#holes.length > 0 || isRecent(otherTime)) break;
+      if (this.findHole() || isRecent(otherTime)) break;
       this.#programTimes.delete(otherId);
     }
     this.#programTimes.set(id, programTime);

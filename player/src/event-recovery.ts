@@ -15,8 +15,9 @@ function isRefusal(error: unknown): boolean {
   return error instanceof StatusError && error.status < 500 && ![401, 408, 429].includes(error.status);
 }
 
-function formatQuery({ from, to, since }: Hole): string {
-  return `from_sequence=${from}${to ? `&to_sequence=${to}` : ""}${since ? `&from_us=${Math.floor(since * 1000)}` : ""}`;
+function formatQuery({ from, to, since, isDeferred }: Hole): string {
+  const range = `from_sequence=${from}${to ? `&to_sequence=${to}` : ""}${since ? `&from_us=${Math.floor(since * 1000)}` : ""}`;
+  return isDeferred ? range : `${range}&allow_unknown=1`;
 }
 
 /** Requests the events that a player has missed, one page at a time. */
@@ -52,6 +53,7 @@ export class EventRecovery {
         programTime: program_time_us / 1000,
         data: decodeEventData(decodeBase64(data ?? "")),
       }));
+      queue.observeUnknownEnd(hole, events, page.unknown_to_sequence ?? 0);
       queue.observePage(hole, events, page.next_sequence ?? 0);
       this.#requestTime = 0;
     } catch (error) {

@@ -76,6 +76,7 @@ export const GENERATION_SIZE = 2 ** 32;
 export interface EventPage {
   events: { sequence: number; id: string; type: string; program_time_us: number; data: string | null }[];
   next_sequence?: number;
+  unknown_to_sequence?: number;
 }
 
 /** The identity of consecutive frames of the host on one track: the numbers from first to before end. */

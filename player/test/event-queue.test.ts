@@ -10,6 +10,7 @@ interface Step {
   playout?: number;
   index?: number;
   next?: number;
+  unknown?: number;
   capture?: number;
   ends?: boolean;
   stale?: boolean;
@@ -46,7 +47,10 @@ for (const vector of vectors) {
           requested = hole ?? requested;
           check(hole ? { from: hole.from, to: hole.to, since: hole.since } : null, step.hole);
         },
-        page: () => queue.observePage(requested, events, next),
+        page: () => {
+          queue.observeUnknownEnd(requested, events, step.unknown ?? 0);
+          queue.observePage(requested, events, next);
+        },
         failure: () => queue.observeFailure(at, requested, step.refusal ?? false),
         release: () =>
           check(

@@ -19,6 +19,8 @@ const (
 	// maxConcurrentEventReads it bounds the load on regional nodes.
 	minEventReadInterval    = 200 * time.Millisecond
 	maxConcurrentEventReads = 16
+	// openEndReadDelay is added after a block with an open end, which viewers keep asking for.
+	openEndReadDelay = 2 * time.Second
 	// eventReadTimeout exceeds requestTimeout, so a read that waits for a lost replica serves the viewer's retry.
 	eventReadTimeout = 8 * time.Second
 )
@@ -103,6 +105,9 @@ func (c *channel) readEventBlock(start time.Time, saved savedPosition) {
 	if err == nil {
 		c.events.update(start, func(block *eventBlock) { block.entries, block.saved = entries, saved })
 		c.signal.Broadcast(1 << media.TrackIndex)
+	}
+	if findUnknownEnd(entries, 0) > 0 {
+		time.Sleep(openEndReadDelay)
 	}
 	time.Sleep(minEventReadInterval)
 	c.events.update(start, func(block *eventBlock) { block.isReading = false })

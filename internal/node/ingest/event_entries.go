@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/protocol/push"
 )
@@ -21,12 +22,22 @@ const (
 type listEventEntriesRequest struct {
 	Channel string
 	Start   time.Time
+	// AllowsOpenEnds is true if the caller knows IsOpenEnd.
+	AllowsOpenEnds bool
 }
 
+// IsOpenEnd reports whether entry, from ListEventEntries, stands for the entries of its generation that only a
+// silent replica may have. Such an entry has the generation's last index, and nothing else.
+func IsOpenEnd(entry *media.IndexEntry) bool {
+	return entry.Index == getOpenEndIndex(media.GenerationOf(entry.Index))
+}
+
+func getOpenEndIndex(generation uint32) uint64 { return media.FirstIndex(generation+1) - 1 }
+
 // ListEventEntries returns the first saved entry that was captured in the EventBlockDuration
-// from start, and the later ones that have events, without their tracks. It works from any node.
+// from start, and the later ones that have events, without their tracks, and then any for which IsOpenEnd is true. It works from any node.
 func ListEventEntries(ctx context.Context, env *service.Environment, channel string, start time.Time) ([]media.IndexEntry, error) {
-	entries, _, err := callOrigin[listEventEntriesRequest, []media.IndexEntry](ctx, env, channel, methodListEventEntries, listEventEntriesRequest{channel, start})
+	entries, _, err := callOrigin[listEventEntriesRequest, []media.IndexEntry](ctx, env, channel, methodListEventEntries, listEventEntriesRequest{channel, start, true})
 	if entries == nil {
 		return nil, err
 	}
@@ -43,6 +54,10 @@ func (s *Service) serveListEventEntries(ctx context.Context, _ string, request l
 		return reply, fmt.Errorf("node %s does not know channel %s", s.env.Self.Name, request.Channel)
 	}
 	entries := []media.IndexEntry{}
+	listOpenEnds := func() []uint32 { return nil }
+	if request.AllowsOpenEnds {
+		ctx, listOpenEnds = replica.AllowOpenEnds(ctx)
+	}
 	for record, err := range s.reader.ScanIndex(ctx, request.Channel, request.Start, request.Start.Add(EventBlockDuration)) {
 		if err != nil {
 			return reply, fmt.Errorf("read the events of channel %s: %w", request.Channel, err)
@@ -51,6 +66,9 @@ func (s *Service) serveListEventEntries(ctx context.Context, _ string, request l
 			entry.Tracks, entry.Configs = nil, nil
 			entries = append(entries, entry)
 		}
+	}
+	for _, generation := range listOpenEnds() {
+		entries = append(entries, media.IndexEntry{Index: getOpenEndIndex(generation)})
 	}
 	reply.Result = &entries
 	return reply, nil

@@ -3,11 +3,13 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/replica"
 )
 
 // eventLog holds a channel's queued events and its recently saved ones.
@@ -118,8 +120,28 @@ func (s *show) continuesShowOf(history *eventLog, receivedAt time.Time) bool {
 
 // loadEventHistory reads the log once for each key.
 func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
+	return s.loadOnce(key, func() (*eventLog, error) { return s.readEventHistory(key) })
+}
+
+// partialHistoryKey names a log without the entries that only a silent replica may have.
+type partialHistoryKey historyKey
+
+// findRepeatedEvent returns the saved event that request repeats if the replicas that answer have it, and otherwise nil.
+func (s *Service) findRepeatedEvent(key historyKey, request appendEventRequest) *eventRecord {
+	history, err := s.loadOnce(partialHistoryKey(key), func() (*eventLog, error) {
+		ctx, _ := replica.AllowOpenEnds(context.Background())
+		return s.scanEventHistory(ctx, key)
+	})
+	if err != nil {
+		return nil
+	}
+	return history.findRecord(request)
+}
+
+// loadOnce calls read once for each key, unless it fails.
+func (s *Service) loadOnce(key any, read func() (*eventLog, error)) (*eventLog, error) {
 	// A *func is comparable, which CompareAndDelete needs.
-	created := new(sync.OnceValues(func() (*eventLog, error) { return s.readEventHistory(key) }))
+	created := new(sync.OnceValues(read))
 	load, exists := s.histories.LoadOrStore(key, created)
 	if !exists {
 		time.AfterFunc(eventIDLifetime, func() { s.histories.CompareAndDelete(key, load) })
@@ -134,6 +156,11 @@ func (s *Service) loadEventHistory(key historyKey) (*eventLog, error) {
 // findEarlierEvent returns the event from before key.nextIndex that request repeats, or nil.
 func (s *Service) findEarlierEvent(ctx context.Context, key historyKey, request appendEventRequest) (*appendEventResult, error) {
 	history, err := s.loadEventHistory(key)
+	if errors.Is(err, replica.ErrUnknown) {
+		if record := s.findRepeatedEvent(key, request); record != nil {
+			return s.confirmEvent(ctx, key.channel, record)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +178,11 @@ func startsGeneration(entry *media.IndexEntry) bool {
 }
 
 func (s *Service) readEventHistory(key historyKey) (*eventLog, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), originCallTimeout)
+	return s.scanEventHistory(context.Background(), key)
+}
+
+func (s *Service) scanEventHistory(ctx context.Context, key historyKey) (*eventLog, error) {
+	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
 	history := newEventLog()
 	var last *media.IndexRecord

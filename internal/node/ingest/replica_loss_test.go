@@ -18,6 +18,12 @@ func startShowAfterTwoReplicaLosses(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.startHost(nil)
 	f.waitForParts(3)
+	f.loseTwoReplicas()
+	return f
+}
+
+// loseTwoReplicas continues a live show as startShowAfterTwoReplicaLosses describes.
+func (f *fixture) loseTwoReplicas() {
 	f.cluster.Stop("b")
 	f.cluster.Stop("c")
 	f.startServices(f.cluster.Restart("b"))
@@ -29,7 +35,18 @@ func startShowAfterTwoReplicaLosses(t *testing.T) *fixture {
 		status := f.getStatus()
 		return status.State == StateLive && media.GenerationOf(status.PartIndex) == 2
 	})
-	return f
+}
+
+func TestRepeatedEventIsReturnedAfterTwoReplicaLosses(t *testing.T) {
+	f := newFixture(t)
+	f.startHost(nil)
+	f.waitForParts(3)
+	saved, err := f.appendEvent("bid", 10)
+	require.NoError(t, err)
+	f.loseTwoReplicas()
+	var repeated SavedEvent
+	f.waitUntil(func() bool { repeated, err = f.appendEvent("bid", 10); return err == nil })
+	require.Equal(t, saved, repeated)
 }
 
 func TestNewEventIDIsSavedAfterTwoReplicaLosses(t *testing.T) {

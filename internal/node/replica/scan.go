@@ -27,10 +27,15 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 			if position+1 < len(sets) && sets[position+1].CreatedAt.Add(generationOverlap).Before(from) {
 				continue
 			}
-			span, err := r.findRange(ctx, channel, &set, from)
+			openEnds, _ := ctx.Value(openEndsKey{}).(*[]uint32)
+			span, err := r.findOpenRange(ctx, channel, &set, from, func(answers []*indexRange) bool {
+				return hasEntryAfter(answers, to) || openEnds != nil && position+1 < len(sets) && len(answers) > 1
+			})
 			if err != nil {
 				yield(nil, err)
 				return
+			} else if span.isOpen && !hasEntryAfter([]*indexRange{&span}, to) {
+				*openEnds = append(*openEnds, set.Generation)
 			}
 			for record, err := range r.scanRange(ctx, channelID, span, 0, to) {
 				if err != nil {
@@ -98,8 +103,19 @@ func (r *Reader) findFirstRetained(ctx context.Context, removed media.PartKey, e
 // findRange returns a range with every saved entry from the time from on. It needs
 // the answers of two replicas of one version that know their history, or of all replicas.
 func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
+	return r.findOpenRange(ctx, channel, set, from, needsQuorum)
+}
+
+// rangeCondition reports whether answers suffice without a quorum.
+type rangeCondition func(answers []*indexRange) bool
+
+func needsQuorum([]*indexRange) bool { return false }
+
+// findOpenRange is findRange, but returns a range with an open end if the answers only meet isSufficient.
+func (r *Reader) findOpenRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time, isSufficient rangeCondition) (indexRange, error) {
 	holders := r.listHolders(set)
-	answers := r.fetchRangesOfOneVersion(ctx, holders, rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()})
+	request := rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
+	answers := r.fetchRangesOfOneVersion(ctx, holders, request, isSufficient)
 	union, hasEveryAnswer := indexRange{First: math.MaxUint64}, len(answers) == len(holders)
 	for _, answer := range answers {
 		// A later version shows that holders is outdated, and an earlier one that the replica does not know its replica index yet.
@@ -107,13 +123,18 @@ func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *c
 		if answer.First < answer.Next {
 			union.First, union.Next = min(union.First, answer.First), max(union.Next, answer.Next)
 		}
-		union.logEnd = max(union.logEnd, answer.Next)
+		if union.logEnd = max(union.logEnd, answer.Next); answer.TopCaptureTime.After(union.TopCaptureTime) {
+			union.TopCaptureTime = answer.TopCaptureTime
+		}
 		union.ClockSteps = append(union.ClockSteps, answer.ClockSteps...)
 		union.LatestGeneration = max(union.LatestGeneration, answer.LatestGeneration)
 	}
 	isUnionComplete := hasEveryAnswer || hasQuorum(answers, func(answer *indexRange) bool { return answer.Repaired })
-	if !isUnionComplete && !hasQuorum(answers, (*indexRange).knowsHistory) || union.LatestGeneration > channel.Generation {
+	union.isOpen = !isUnionComplete && !hasQuorum(answers, (*indexRange).knowsHistory)
+	if union.isOpen && !isSufficient(answers) || union.LatestGeneration > channel.Generation {
 		return union, fmt.Errorf("find the entries of channel %s in generation %d: %w", channel.ID, set.Generation, ErrUnknown)
+	} else if union.isOpen {
+		union.First, union.Next = min(union.First, findFirstUnproven(answers, set.Generation)), union.logEnd
 	} else if !isUnionComplete {
 		union.First = min(union.First, findFirstUncopied(answers))
 	}
@@ -155,9 +176,9 @@ func findFirstUncopied(answers []*indexRange) uint64 {
 }
 
 // fetchRangesOfOneVersion repeats fetchRanges for up to rangeTimeout while a change of the set has reached only some of the replicas that a quorum needs.
-func (r *Reader) fetchRangesOfOneVersion(ctx context.Context, holders []string, request rangeRequest) []*indexRange {
+func (r *Reader) fetchRangesOfOneVersion(ctx context.Context, holders []string, request rangeRequest, isSufficient rangeCondition) []*indexRange {
 	for deadline := time.Now().Add(rangeTimeout); ; time.Sleep(readRetryInterval) {
-		answers := r.fetchRanges(ctx, holders, request)
+		answers := r.fetchRanges(ctx, holders, request, isSufficient)
 		informed := slices.DeleteFunc(slices.Clone(answers), func(answer *indexRange) bool { return !answer.knowsHistory() })
 		if len(informed) < 2 || hasQuorum(informed, (*indexRange).knowsHistory) || time.Now().After(deadline) {
 			return answers
@@ -165,8 +186,9 @@ func (r *Reader) fetchRangesOfOneVersion(ctx context.Context, holders []string, 
 	}
 }
 
-// fetchRanges returns the answers of holders. Once it has a quorum, it waits for no silent node, and hedgeDelay for the others.
-func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rangeRequest) (answers []*indexRange) {
+// fetchRanges returns the answers of holders. Once it has a quorum, it waits hedgeDelay for the others.
+// It waits for no silent node once it has a quorum, or the answers meet isSufficient.
+func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rangeRequest, isSufficient rangeCondition) (answers []*indexRange) {
 	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
 	defer cancel()
 	type result struct {
@@ -180,7 +202,9 @@ func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rang
 			results <- result{name, answer}
 		}()
 	}
-	isAwaited := func(name string) bool { return !r.isSilent(name) || !hasQuorum(answers, (*indexRange).knowsHistory) }
+	isAwaited := func(name string) bool {
+		return !r.isSilent(name) || !hasQuorum(answers, (*indexRange).knowsHistory) && !isSufficient(answers)
+	}
 	var hedge <-chan time.Time
 	for slices.ContainsFunc(awaited, isAwaited) {
 		if hedge == nil && hasQuorum(answers, (*indexRange).knowsHistory) {

@@ -15,7 +15,7 @@ func (r *Reader) IsSearching(ctx context.Context, channelID string, set *cluster
 		return false
 	}
 	config := getConfig(set)
-	answers := r.fetchRanges(ctx, config.Replicas, rangeRequest{Channel: channelID, Generation: set.Generation, UnixMilliseconds: math.MaxInt64})
+	answers := r.fetchRanges(ctx, config.Replicas, rangeRequest{Channel: channelID, Generation: set.Generation, UnixMilliseconds: math.MaxInt64}, needsQuorum)
 	return slices.ContainsFunc(answers, func(answer *indexRange) bool { return answer.Searching }) ||
 		!hasQuorum(answers, func(answer *indexRange) bool { return answer.Version >= config.Version })
 }

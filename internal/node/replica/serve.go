@@ -59,10 +59,14 @@ type indexRange struct {
 	SearchesCaller bool `json:"searches_caller"`
 	// ClockSteps is the result of Machine.FindClockSteps.
 	ClockSteps []replication.IndexSpan `json:"clock_steps,omitempty"`
+	// TopCaptureTime is that of the replica's last saved entry, or zero.
+	TopCaptureTime time.Time `json:"top_capture_time,omitzero"`
 	// LatestGeneration is the channel's generation in the replica's directory.
 	LatestGeneration uint32 `json:"latest_generation"`
 	// logEnd is the highest Next in the answers of findRange, also of those without an entry.
 	logEnd uint64
+	// isOpen is true if the range of findOpenRange has an open end.
+	isOpen bool
 }
 
 func (s *Service) serveReads() {
@@ -91,6 +95,9 @@ func (s *Service) describeRange(caller string, request rangeRequest) indexRange 
 	answer.FirstMissing, answer.OlderEnd = s.machine.FindUncopiedRange(stream, request.UnixMilliseconds)
 	answer.SearchesCaller = s.machine.IsUnsearched(stream, caller)
 	answer.ClockSteps = s.machine.FindClockSteps(stream, answer.First)
+	if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
+		answer.TopCaptureTime = top.Entry.CaptureTime
+	}
 	return answer
 }
 

@@ -73,6 +73,6 @@ func (s *Service) isNeededBy(ctx context.Context, stream replication.StreamID) b
 		return false
 	}
 	request := rangeRequest{Channel: stream.Channel, Generation: stream.Generation, UnixMilliseconds: math.MaxInt64}
-	answers := NewReader(s.env).fetchRanges(ctx, sets[position].ListHolders(), request)
+	answers := NewReader(s.env).fetchRanges(ctx, sets[position].ListHolders(), request, needsQuorum)
 	return !hasQuorum(answers, func(answer *indexRange) bool { return answer.Repaired && !answer.SearchesCaller })
 }

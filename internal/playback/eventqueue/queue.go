@@ -3,6 +3,7 @@
 package eventqueue
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ type Hole struct {
 	Since time.Time
 	// FoundTime is when the player noticed the hole.
 	FoundTime time.Duration
+	// IsDeferred is true if only a silent replica may have events in the hole. Later events do not wait for it.
+	IsDeferred bool
 }
 
 // Queue holds events until playout reaches them, and releases each once, in order of sequence.
@@ -60,6 +63,8 @@ type Queue[Value any] struct {
 	isInterrupted bool
 	// holes are in ascending order. The events after the first one wait until it is filled or given up.
 	holes []Hole
+	// deferredHoles are requested while holes is empty.
+	deferredHoles []Hole
 	// dueTimes has the DueTime of each recent event, by ID.
 	dueTimes map[string]time.Duration
 	prunedAt time.Duration
@@ -73,7 +78,7 @@ func (q *Queue[Value]) ObserveEntries(now time.Duration, last Position, events [
 	switch {
 	case last.Index > q.newest.Index || q.newest.CaptureTime.IsZero():
 	case q.isInterrupted && last.CaptureTime.After(q.newest.CaptureTime):
-		q.nextSequence, q.since, q.holes = 0, time.Time{}, nil // Another cluster has the channel's name.
+		q.nextSequence, q.since, q.holes, q.deferredHoles = 0, time.Time{}, nil, nil // Another cluster has the channel's name.
 	default:
 		return false
 	}
@@ -121,18 +126,43 @@ func (q *Queue[Value]) ObserveEnd(now time.Duration) {
 
 // FindHole returns the hole whose events the player must request next.
 func (q *Queue[Value]) FindHole() (hole Hole, found bool) {
-	if len(q.holes) == 0 {
-		return Hole{}, false
+	if len(q.holes) > 0 {
+		return q.holes[0], true
+	} else if len(q.deferredHoles) > 0 {
+		return q.deferredHoles[0], true
 	}
-	return q.holes[0], true
+	return Hole{}, false
+}
+
+// findList returns the list that starts with requested, or nil if an entry has replaced that hole.
+func (q *Queue[Value]) findList(requested Hole) *[]Hole {
+	for _, list := range []*[]Hole{&q.holes, &q.deferredHoles} {
+		if len(*list) > 0 && (*list)[0] == requested {
+			return list
+		}
+	}
+	return nil
+}
+
+// ObserveUnknownEnd takes the UnknownEnd of a page. Call it before ObservePage.
+func (q *Queue[Value]) ObserveUnknownEnd(requested Hole, events []Event[Value], unknownEnd uint64) {
+	rest := requested
+	if len(events) > 0 {
+		rest.From = max(rest.From, events[len(events)-1].Sequence+1)
+	}
+	rest.To, rest.IsDeferred = min(cmp.Or(rest.To, unknownEnd), unknownEnd), true
+	if q.findList(requested) == &q.holes && rest.From < rest.To {
+		q.deferredHoles = append(q.deferredHoles, rest)
+	}
 }
 
 // ObservePage takes the response for requested, a result of FindHole. nextSequence is 0 on the last page.
 func (q *Queue[Value]) ObservePage(requested Hole, events []Event[Value], nextSequence uint64) {
-	if len(q.holes) == 0 || q.holes[0] != requested {
-		return // An entry has replaced the hole.
+	list := q.findList(requested)
+	if list == nil {
+		return
 	}
-	hole := &q.holes[0]
+	hole := &(*list)[0]
 	for _, event := range events {
 		if event.Sequence >= hole.From && (hole.To == 0 || event.Sequence < hole.To) {
 			q.insert(event)
@@ -144,14 +174,14 @@ func (q *Queue[Value]) ObservePage(requested Hole, events []Event[Value], nextSe
 		q.nextSequence = hole.From
 	}
 	if nextSequence <= requested.From || hole.To > 0 && hole.From >= hole.To {
-		q.holes = q.holes[1:]
+		*list = (*list)[1:]
 	}
 }
 
 // ObserveFailure takes a failed request for requested. It gives the hole up if an edge has refused it, or has its events no longer.
 func (q *Queue[Value]) ObserveFailure(now time.Duration, requested Hole, isRefusal bool) {
-	if len(q.holes) > 0 && q.holes[0] == requested && (isRefusal || now-requested.FoundTime >= push.MaxEventAge) {
-		q.holes = q.holes[1:]
+	if list := q.findList(requested); list != nil && (isRefusal || now-requested.FoundTime >= push.MaxEventAge) {
+		*list = (*list)[1:]
 	}
 }
 
@@ -164,7 +194,7 @@ func (q *Queue[Value]) insert(event Event[Value]) {
 	if q.dueTimes == nil {
 		q.dueTimes = map[string]time.Duration{}
 	}
-	if len(q.holes) == 0 && (event.DueTime-q.prunedAt).Abs() > idMemory {
+	if len(q.holes)+len(q.deferredHoles) == 0 && (event.DueTime-q.prunedAt).Abs() > idMemory {
 		maps.DeleteFunc(q.dueTimes, func(_ string, dueTime time.Duration) bool { return (event.DueTime - dueTime).Abs() > idMemory })
 		q.prunedAt = event.DueTime
 	}
@@ -179,7 +209,7 @@ func (q *Queue[Value]) insert(event Event[Value]) {
 	}
 }
 
-// HasHole reports whether any missed event may still arrive.
+// HasHole reports whether any missed event may still arrive, apart from those of a deferred hole.
 func (q *Queue[Value]) HasHole() bool { return len(q.holes) > 0 }
 
 // HasPending reports whether any event awaits its release.

@@ -19,7 +19,7 @@ import (
 type vectorStep struct {
 	Do                   string
 	At, Playout          time.Duration
-	Index, Next          uint64
+	Index, Next, Unknown uint64
 	Capture              int64
 	Ends, Stale, Refusal bool
 	Events               []struct {
@@ -67,6 +67,7 @@ func runVector(t *testing.T, steps []vectorStep) {
 			}
 			require.Equal(t, step.Hole, actual, "step %d", position)
 		case "page":
+			queue.ObserveUnknownEnd(requested, events, step.Unknown)
 			queue.ObservePage(requested, events, step.Next)
 		case "failure":
 			queue.ObserveFailure(now, requested, step.Refusal)

@@ -16,7 +16,9 @@ type EventPage struct {
 	Events []PastEvent `json:"events"`
 	// NextSequence is the from_sequence of the next page, or 0 on the last one.
 	NextSequence uint64 `json:"next_sequence,omitempty"`
-	// NextMicroseconds replaces it in a request without from_sequence, and is the from_us of the next page.
+	// UnknownEnd, if the request allows it, is the sequence before which a silent replica may have events after those of this page.
+	UnknownEnd uint64 `json:"unknown_to_sequence,omitempty"`
+	// NextMicroseconds replaces NextSequence in a request without from_sequence, and is the from_us of the next page.
 	NextMicroseconds int64 `json:"next_us,omitempty"`
 }
 
