@@ -165,3 +165,5 @@ The tester of the speed work, a model, read the first six.
 | `TestLostReplicaIsReplaced` | **It waits until the new replica knows of the second mark** before it stops the last other one |
 | `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart`, an expected failure | It had no registry, so no fix could pass it. It now runs on real processes |
 | `TestResumedDownloadDoesNotJoinTwoVersions` | Its last step required a 206 for the requests of WRONG-37. It now resumes another client |
+| `TestIdleTimeAfterARestartIsNoLoss`, an expected failure | It required `off_air`, which the log cannot show. It requires the new cause `interrupted` |
+| `TestEventDoesNotWaitForTheMediaOfASlowUplink`, an expected failure | More inputs, a limit of 6 s in place of 8, and checks of the time and the frames |

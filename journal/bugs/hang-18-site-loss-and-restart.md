@@ -60,3 +60,11 @@ A later attempt examined three more options, by reasoning, and built none:
 | The edges state the last entry that they served | b and c can save entries for a channel without viewers, and an edge may be behind the same partition |
 | The show catalog vouches for the log's end | It is copied after the fact, so it is as old as b's disk may be |
 | Serve what a and b have as a [provisional](../../docs/reference/api.md#provisional-answers) recording | That mark promises that no host was acknowledged for what can change. Here acknowledged bids could be missing from the evidence for a dispute. An operator who knows that c is gone already gets that answer by removing c |
+
+## Ranges before the open end
+
+Only the log's end is unknown, yet every range of the generation got 503. A scan now goes ahead if any answering replica has an entry from after the scan's end, which is 6 minutes after a recording's. It starts at the first index that no answer shows to be older, and fails at any slot that the running replicas cannot decide, so it skips nothing in between.
+
+The earlier objection was a backward clock step of over 6 minutes among the entries that only c has. Those would be another show under the same capture times, and such a step changes a final range at any time, also after its export.
+
+The last 6 minutes before the fault still answer 503, and so does a channel's last show if no entry follows it, since c may have its late frames. So does a range with a part that neither running replica has. `TestScanBeforeTheOpenEndOfAGenerationSucceeds` covers one restart and two.

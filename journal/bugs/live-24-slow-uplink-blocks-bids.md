@@ -1,9 +1,16 @@
-# LIVE-24, open: a slow uplink makes bids and the close answer 503
+# LIVE-24: a slow uplink made bids and the close answer 503
 
 **Found by** the core tester, a model. ffmpeg sent 1.06 Mbit/s by RTMP over an uplink of 0.6. After 20 s a close got 503 twice, and 201 after 17 s, in 3 of 3 runs. With no uplink at all it took 0.7 s.
 
 **Cause.** `attachEvents` keeps an event until an entry covers its capture time, and the entries follow the late media. Each frame counts as progress, so no hold entry is written.
 
-**Options, none built.** An earlier entry could carry the event with its true time, but a recording's range looks for events only near their time. Clamping the time to the entry would misdate a bid by the host's lag.
+**Fix.** Once an event has waited for 1 s and the timeline is 5 s old, the cutter treats the host as silent: it writes hold entries up to the present, and the late frames go into backlog records. That is the state after any stall of 2 s, so no reader changes.
 
-**Test.** `TestEventDoesNotWaitForTheMediaOfASlowUplink`, an expected failure.
+| Option, rejected by reasoning | Why not |
+|---|---|
+| An earlier entry carries the event with its true time | The check of IDs, the catalog and replays all look for an event near its entry's time |
+| Clamp the time to the entry | It would misdate a bid by the host's lag |
+
+**Cost.** Viewers hold until the host has caught up. No edge lists media of that age anyway. The first bid can still wait for up to 5 s, and a host whose capture times are constantly over 8 s old still gets 503.
+
+**Test.** `TestEventDoesNotWaitForTheMediaOfASlowUplink`, with three speeds, three start times, and with and without video. It also requires each event's time, and every frame.

@@ -15,3 +15,9 @@
 | Let the caller declare a first attempt | A request without an `id` already does that, and is saved |
 
 The 503 is now part of the [fault model](../../docs/guarantees.md#event-ids).
+
+## Repeated IDs
+
+A repeat of a bid that a running replica has also got 503, because the whole scan failed. It now gets the saved event from the entries before the open end, after the 3 s in which the origin waits for the silent replica. `TestRepeatedEventIsReturnedAfterTwoReplicaLosses`.
+
+Saving an unknown ID and marking it as unchecked was rejected: a bid could be confirmed at two times, which is a wrong answer within the fault model in exchange for a 503.

@@ -10,6 +10,10 @@
 
 **Cost.** A range that starts in a long gap reads up to 6 minutes of entries more, and answers 503 if they are unreadable. If it has under a second of that gap, it gets filler, and so another checksum than before. Readers of `cause` see a new value.
 
-**Left.** The log is the same whether a host was idle or sent into a cluster that was down. So a session that is lost whole is not reported, and idle time after a restart reads `not_saved` (`TestIdleTimeAfterARestartIsNoLoss`). Nothing was tried for a slow replica with a longer `retention`.
+**A second pass.** The look back now continues in steps of 6 minutes to the session's start, so its cost follows the length of the gap (`TestRangeFarIntoALongLossHasItsCause`).
+
+The log is the same whether a host was idle or sent into a cluster that was down, so neither `off_air` nor `not_saved` can be right for both. Such a gap of over a minute now reads `interrupted` (`TestIdleTimeAfterARestartIsNoLoss`). A shorter one keeps `not_saved`, since the host was sending at its start.
+
+**Left.** A session that is lost whole after a recorded end leaves no evidence. A loss that lasts for over 6 minutes after a range reads `host_outage` there, because only the next frame's number shows it. Nothing was tried for a slow replica with a longer `retention`.
 
 **Tests.** `TestRangesListTheLongLossesAndPausesOfOneTrack`, `TestRangeLongAfterTheStartOfALossHasItsCause`, `TestTimeBeforeADerivedRenditionIsNoOutageOfTheHost`.

@@ -37,6 +37,8 @@ type eventRange struct {
 	from, to time.Time
 	// Unless fromSequence is 0, the request is for the events [fromSequence, toSequence), and its pages follow those numbers.
 	fromSequence, toSequence uint64
+	// allowsUnknown is true if the page may have a push.EventPage.UnknownEnd.
+	allowsUnknown bool
 }
 
 func (r *eventRange) parse(query []byte, now time.Time) *failure {
@@ -62,6 +64,7 @@ func (r *eventRange) parse(query []byte, now time.Time) *failure {
 	*r = eventRange{from: time.UnixMicro(int64(from)), to: time.UnixMicro(int64(to)), toSequence: toSequence}
 	if hasFromSequence {
 		r.fromSequence, r.to = max(fromSequence, 1), now
+		_, r.allowsUnknown = findParameter(query, "allow_unknown")
 	}
 	return nil
 }
@@ -114,7 +117,7 @@ func limitEventPage(page *push.EventPage) {
 	size := 0
 	for position, event := range page.Events {
 		if size >= eventPageBytes {
-			page.Events, page.NextSequence = page.Events[:position], event.Sequence
+			page.Events, page.NextSequence, page.UnknownEnd = page.Events[:position], event.Sequence, 0
 			return
 		}
 		size += measureEvent(event.ID, event.Type, event.Data)
@@ -127,7 +130,7 @@ func measureEvent(id, eventType string, data []byte) int {
 
 // encodeEventPage encodes each page once. Saved entries never change, so the positions of its events identify it.
 func (e *exchange) encodeEventPage(page push.EventPage) []byte {
-	key := fmt.Appendln(nil, e.channel.id, e.acceptsGzip, page.NextSequence, page.NextMicroseconds)
+	key := fmt.Appendln(nil, e.channel.id, e.acceptsGzip, page.NextSequence, page.NextMicroseconds, page.UnknownEnd)
 	for _, event := range page.Events {
 		key = binary.AppendUvarint(binary.AppendUvarint(key, event.Index), event.Sequence)
 	}
@@ -148,7 +151,8 @@ func (e *exchange) loadEventBlock(start time.Time, current *view, now time.Time)
 	coversRange := func(saved savedPosition) bool {
 		return saved.nextSequence >= e.eventRange.toSequence || saved.generation >= generation && !saved.captureTime.Before(end)
 	}
-	if block = e.channel.events.getBlock(start); coversRange(block.saved) {
+	block = e.channel.events.getBlock(start)
+	if coversRange(block.saved) && (e.eventRange.allowsUnknown || findUnknownEnd(block.entries, e.eventRange.fromSequence) == 0) {
 		return block, true
 	}
 	var saved savedPosition
@@ -189,10 +193,12 @@ func (e *exchange) selectEntriesBySequence(current *view, now time.Time) (entrie
 		return nil, page, true
 	}
 	block, hasFirstEvent := e.channel.events.findBlock(requested.fromSequence)
+	var unknownEnd uint64
 	if entries = slices.Clone(block.entries); !hasFirstEvent {
 		if entries, isKnown = e.searchEventBlocks(current, now); !isKnown {
 			return nil, page, false
 		}
+		entries, unknownEnd = splitAtOpenEnd(entries, requested.fromSequence)
 	}
 	entries = slices.DeleteFunc(entries, func(entry media.IndexEntry) bool {
 		return len(entry.Events) == 0 || entry.NextEventSequence <= requested.fromSequence || entry.Events[0].Sequence >= requested.toSequence
@@ -207,6 +213,8 @@ func (e *exchange) selectEntriesBySequence(current *view, now time.Time) (entrie
 	}
 	if (hasFirstEvent || count < len(entries)) && entries[count-1].NextEventSequence < requested.toSequence {
 		page.NextSequence = entries[count-1].NextEventSequence
+	} else if page.UnknownEnd = unknownEnd; unknownEnd < requested.toSequence {
+		page.NextSequence = unknownEnd
 	}
 	return slices.DeleteFunc(entries[:count], func(entry media.IndexEntry) bool { return entry.CaptureTime.Before(requested.from) }), page, true
 }
