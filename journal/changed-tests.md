@@ -162,7 +162,7 @@ The tester of the speed work, a model, read the first six.
 |---|---|
 | `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`, an expected failure, `TestPartThatARestartedReplicaServedSurvivesTheLossOfItsDisk` | They required that the lone replica serves the slot, which [excludes its survival](bugs/loss-9-disk-loss-and-restart.md). They now require that it holds the slot, and that it survives if served. The part must survive in any case. The variant that excused a provisional answer is gone |
 | `TestReadIsProvisionalOnlyWhileOneDiskIsKnownToHaveIt` | Replaced by `TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart`, with its assertions for an older entry. **The last entry now answers 503** |
-| `TestLostReplicaIsReplaced` | **It waits until the new replica knows of the second mark** before it stops the last other one |
+| `TestLostReplicaIsReplaced`, `TestDrainedOriginIsReplacedWithItsHistory` | **They wait until the new replica knows of the second mark** before they stop the last other one |
 | `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart`, an expected failure | It had no registry, so no fix could pass it. It now runs on real processes |
 | `TestResumedDownloadDoesNotJoinTwoVersions` | Its last step required a 206 for the requests of WRONG-37. It now resumes another client |
 | `TestIdleTimeAfterARestartIsNoLoss`, an expected failure | It required `off_air`, which the log cannot show. It requires the new cause `interrupted` |

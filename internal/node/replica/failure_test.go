@@ -180,6 +180,7 @@ func TestDrainedOriginIsReplacedWithItsHistory(t *testing.T) {
 	f.cluster.Stop("a")
 	f.cluster.Stop("c")
 	f.publish(successor, 5)
+	f.waitUntilConfirmed("d", media.PartKey{Channel: testChannel, Index: media.FirstIndex(1) + 54})
 	f.cluster.Stop("b")
 	f.requireSavedPartsReadBack()
 }
