@@ -51,7 +51,7 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 	}
 	limit := s.findGapLimit(audio, frame)
 	s.revertStep(audio, frame, limit)
-	if size := findError(); isFirst && s.capture.hasUplink || size > minGap+max(findMedian(clock.usualErrors), 0) && size < 2*limit.support && limit.allowsGap(size) {
+	if size := findError(); isFirst && s.capture.hasUplink || size > minGap+max(findMedian(clock.usualErrors), 0) && size < 2*limit.support && limit.allowsGap(size) && !clock.scatter.explains(size) {
 		*gap = audioGap{held: append(gap.held, frame), firstError: size, lastError: size, isStart: isFirst}
 		return
 	}

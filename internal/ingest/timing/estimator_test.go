@@ -268,6 +268,38 @@ func TestGapInWhichATracksLagEndsKeepsItsTimestamps(t *testing.T) {
 	}
 }
 
+func TestJitteringAudioKeepsItsFramesAndItsMeanTime(t *testing.T) {
+	for _, jitter := range []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, 45 * time.Millisecond} {
+		const showCount = 50
+		surplusCount := 0
+		for seed := range uint64(showCount) {
+			show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, random: rand.New(rand.NewPCG(seed, 0))}
+			frames := show.run(t, func(track media.Track, _ int, _ time.Duration) time.Duration {
+				if track == media.TrackAudio {
+					return show.drawBetween(-jitter, jitter)
+				}
+				return 0
+			})
+			requireAligned(t, frames, time.Second, show.videoInterval)
+			surplusCount += countSurplus(frames)
+		}
+		require.Less(t, surplusCount, 5*showCount, "discarded audio frames with a jitter of %s", jitter)
+	}
+}
+
+func TestTracksAreAtMostOneFrameApartAfterAStepOf40Milliseconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, random: rand.New(rand.NewPCG(0, 0))}
+		frames := show.run(t, func(track media.Track, _ int, position time.Duration) time.Duration {
+			if track != media.TrackAudio && position >= 10*time.Second {
+				return 40 * time.Millisecond
+			}
+			return 0
+		})
+		requireAligned(t, frames, 0, show.videoInterval)
+	})
+}
+
 func TestTracksWithJitteringTimestampsAreAtMostOneFrameApart(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
 		const jitter = 45 * time.Millisecond

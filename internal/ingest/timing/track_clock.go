@@ -54,6 +54,8 @@ type trackClock struct {
 	driftEdge time.Duration
 	// hasRepeats is true if a timestamp repeats in the run. Such timestamps belong to buffers, and jitter more.
 	hasRepeats bool
+	// scatter is used only for audio, whose predictions are exact.
+	scatter jitterFilter
 }
 
 // gapLimit is the evidence for a gap before a frame.
@@ -138,6 +140,17 @@ func (c *trackClock) addFrame(frame Times, placed time.Duration, limit gapLimit)
 	frameError, isRepeated := c.convertTimestamp(frame.DecodeTime)-placed, frame.DecodeTime == c.timestamp
 	copy(c.recent[1:], c.recent[:])
 	c.recent[0], c.timestamp, c.arrivedAt = placed, frame.DecodeTime, frame.ArrivedAt
+	if isRepeated {
+		c.scatter = jitterFilter{}
+	} else if frame.Duration > 0 {
+		c.scatter.addError(frameError)
+	}
+	if c.scatter.explains(frameError) {
+		c.moveTo(placed + c.scatter.findCorrection(frameError))
+		c.run = append(c.run, frameError)
+		c.endRun(0)
+		return 0
+	}
 	if frameError.Abs() <= timestampTolerance || frameError > 0 != (c.runEdge > 0) || (frameError-c.runEdge).Abs() > maxIrregularGap {
 		c.endRun(0)
 	}
