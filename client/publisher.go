@@ -234,21 +234,21 @@ func (p *Publisher) Configure(config TrackConfig) error {
 }
 
 // WriteFrame queues frame and never blocks. Write each track's frames in decode order.
-func (p *Publisher) WriteFrame(frame HostFrame) error { return p.queueFrame(frame, nil) }
+func (p *Publisher) WriteFrame(frame HostFrame) error { return p.queueFrame(frame, nil, false) }
 
-// RecordFrame is WriteFrame for a video frame that viewers must not get. It has config, and its track need not be declared.
+// RecordFrame is WriteFrame for a frame that viewers must not get. Video has config, and its track need not be declared. Audio has its track's.
 // An origin of protocol version 1 cannot save such a frame, which is then reported as discarded.
 func (p *Publisher) RecordFrame(frame HostFrame, config TrackConfig) error {
-	if config.Track = frame.Track; !frame.Track.IsVideo() {
-		return fmt.Errorf("track %s must be v0 to v%d", frame.Track, media.MaxRenditions-1)
+	if config.Track = frame.Track; frame.Track == TrackAudio {
+		return p.queueFrame(frame, nil, true)
 	} else if err := validateConfig(config); err != nil {
 		return err
 	}
-	return p.queueFrame(frame, &config)
+	return p.queueFrame(frame, &config, true)
 }
 
 // queueFrame takes the configuration of RecordFrame, or nil.
-func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig) error {
+func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig, isRecordOnly bool) error {
 	if err := validateFrame(frame); err != nil {
 		return err
 	}
@@ -273,7 +273,7 @@ func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig) err
 	} else if frame.Track == TrackAudio {
 		times.Duration = p.intake.audioDuration
 	}
-	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config, isRecordOnly: recordedConfig != nil}})
+	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config, isRecordOnly: isRecordOnly}})
 	p.backlog.heldBytes += len(frame.Data)
 	if p.releaseFrames(time.Since(p.startTime)); p.backlog.heldBytes > p.backlog.maxBytes/maxHeldFraction {
 		p.releaseAllFrames()

@@ -51,8 +51,8 @@ func encodeAVCConfig(sequenceSets, pictureSets [][]byte) []byte {
 	return record
 }
 
-// publishVideoLoop repeats video by the native protocol, with config, until the test ends.
-func publishVideoLoop(t *testing.T, running *launcher.Cluster, channel launcher.Channel, config []byte, video encodedVideo) {
+// startNativePublisher returns a publisher that is closed when the test ends.
+func startNativePublisher(t *testing.T, running *launcher.Cluster, channel launcher.Channel) *client.Publisher {
 	tlsConfig, err := running.LoadTLSConfig()
 	require.NoError(t, err)
 	publisher, err := client.NewPublisher(client.PublisherOptions{
@@ -61,8 +61,15 @@ func publishVideoLoop(t *testing.T, running *launcher.Cluster, channel launcher.
 	})
 	require.NoError(t, err)
 	t.Cleanup(publisher.Close)
+	return publisher
+}
+
+// publishVideoLoop repeats video by the native protocol, with config, until the test ends.
+func publishVideoLoop(t *testing.T, running *launcher.Cluster, channel launcher.Channel, config []byte, video encodedVideo) {
+	publisher := startNativePublisher(t, running, channel)
 	require.NoError(t, publisher.Configure(client.TrackConfig{Track: client.VideoTrack(0), Data: config}))
 	go func() {
+		var err error
 		start := time.Now()
 		for index := 0; err == nil; index++ {
 			decodeTime, sample := time.Duration(index)*time.Second/30, video.samples[index%len(video.samples)]

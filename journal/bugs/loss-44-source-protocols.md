@@ -16,7 +16,20 @@
 
 **Not reproduced.** Stalls of the path of 2 s gave no dropout on real processes, before or after the fix, in one run each.
 
-**Open.** After 0.5 s of video without audio, the converter is flushed with silence. If the audio was only delayed, the AAC frames at that point keep 11 to 24 ms of it (`TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence`). No fix was built: withholding those frames loses the end of the sound at every real pause, or sends it late by the pause's length, which the flush exists to prevent.
+## WHIP put silence into audio that was only delayed
+
+**Cause.** After 0.5 s of video without audio, the converter is flushed with silence. The last AAC frames overlap that silence, and their times were used when the delayed audio came: 11 to 24 ms were lost.
+
+**Fix.** The last three frames wait. If the audio continues where it stopped, they are encoded again with it, on the same frame boundaries. Otherwise they are sent when the audio resumes or after 5 s, for the recording only, and the estimates of the track's lag ignore them. Sending them live was rejected: late frames at each pause look like a constant lag, which once [turned the video into the slate](wrong-29-whip-sound-leaves-its-picture.md).
+
+| Recorded tone in ms, real processes, one run each | Sent | Before | After |
+|---|--:|--:|--:|
+| The audio alone is delayed five times by 0.8 s | 20,000 | 19,886 | 19,985 |
+| It pauses five times for 2 s | 10,000 | 10,001 | 10,026 |
+
+**Cost.** Live viewers do not hear the last 43 to 64 ms before a pause of the audio alone. Audio that alone is delayed by over 5 s still gets the silence. `Publisher.RecordFrame` takes audio too.
+
+**Tests.** `TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence` was the expected failure. `TestAudioThatIsOnlyRecordedKeepsItsPositionBeforeAPause` has real nodes. `TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt` now confirms the pause before it gets the last frames.
 
 ## A short pause of WHIP's audio needed two sender reports
 

@@ -125,7 +125,7 @@ func (o *timedOutput) writeFrames(now time.Time) (err error) {
 		if o.lead, o.heldBytes = max(o.lead, frame.DecodeTime-o.firstDecodeTime), o.heldBytes-len(frame.Data); timed.IsRepaired {
 			o.onDefect(DefectTimestamp, nil)
 		}
-		o.router.addFrame(configuredFrame{HostFrame: frame, config: timed.Payload.config})
+		o.router.addFrame(configuredFrame{HostFrame: frame, config: timed.Payload.config, isSpare: timed.IsWithheld})
 		err = o.writeRoutedFrames()
 	}
 	return err

@@ -161,7 +161,7 @@ func (s *stream) writeAudio(packet source.Packet) error {
 		return err
 	}
 	for index, data := range frames {
-		times := timing.Times{Track: media.TrackAudio, DecodeTime: packet.DecodeTime + time.Duration(index)*audio.frameDuration, Duration: audio.frameDuration}
+		times := timing.Times{Track: media.TrackAudio, DecodeTime: packet.DecodeTime + time.Duration(index)*audio.frameDuration, Duration: audio.frameDuration, IsWithheld: packet.IsWithheld}
 		s.output.addFrame(times, packet.ArrivedAt, client.HostFrame{Keyframe: true, Data: data})
 	}
 	audio.losses = lossStreak{}

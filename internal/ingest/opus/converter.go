@@ -3,6 +3,7 @@ package opus
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,12 @@ const (
 	// flushSamples of silence make ffmpeg output the frames of all earlier input.
 	flushSamples = SampleRate * 160 / 1000
 	// The decoder predicts each packet's level from the previous one, so after a Flush it would mute about 50 ms.
-	// It first gets the latest preRollCount packets again, whose output is discarded.
-	preRollCount = 8
+	// It first gets the latest preRollSamples again. That also covers tailSamples.
+	preRollSamples = SampleRate * 160 / 1000
+	// An AAC frame depends on tailSamples from its start: two frames for its window, and one for the window's shape.
+	tailSamples = 3 * media.AudioFrameSamples
+	// maxPacketSamples is the longest Opus packet, and minPacketSamples divides the duration of each.
+	maxPacketSamples, minPacketSamples = SampleRate * 120 / 1000, SampleRate / 400
 	// ffmpeg has stalled if it accepts no input for stallTimeout, or outputs nothing for that long while it has over maxPendingSamples.
 	stallTimeout      = 5 * time.Second
 	maxPendingSamples = SampleRate
@@ -78,19 +83,36 @@ type Converter struct {
 	writtenSamples int64
 	// overlapCount is the number of consecutive packets whose whole time the earlier input had covered.
 	overlapCount int
-	// preRoll has the latest preRollCount packets, the oldest first.
+	// preRoll has the latest packets of preRollSamples, the oldest first.
 	preRoll [][]byte
+	// latest is the last segment, or nil. Only the caller's goroutine changes segments, under mutex.
+	latest *segment
 
 	mutex sync.Mutex // guards the fields below
 	// readSamples counts the output. pendingSince is when it fell maxPendingSamples behind, or zero after each output.
 	readSamples  int64
 	pendingSince time.Time
 	// segments has the runs of input without a gap that the output has not passed, in order.
-	segments []segment
+	segments []*segment
 }
 
 // segment states that the input from firstSample until endSample has the timestamps from ticks on.
-type segment struct{ firstSample, endSample, ticks int64 }
+type segment struct {
+	firstSample, endSample, ticks int64
+	tail                          tailState
+}
+
+// tailState is what becomes of a segment's last frames, which depend on the silence after it.
+type tailState int
+
+const (
+	tailIsLive tailState = iota
+	// tailIsUndecided follows a Flush, until it is known whether the audio has paused or is only delayed.
+	tailIsUndecided
+	tailIsRecorded
+	// tailIsReplaced means that the next segment has those frames again, with the input that really follows them.
+	tailIsReplaced
+)
 
 // openEnd is the endSample of the segment that further input continues.
 const openEnd = math.MaxInt64
@@ -116,7 +138,7 @@ func Start(queue *source.Queue) (*Converter, error) {
 	})
 	if c.ogg, err = oggwriter.NewWith(process.Input, SampleRate, 2); err == nil {
 		// The filter starts at the first output, which must not be that of a rejected packet.
-		err = c.writeFiller(silences, oggPreSkip+media.AudioFrameSamples)
+		err = c.writePages(listFiller(silences, oggPreSkip+media.AudioFrameSamples))
 	}
 	if err != nil {
 		c.Close()
@@ -128,75 +150,113 @@ func Start(queue *source.Queue) (*Converter, error) {
 // WritePacket takes one Opus packet whose first sample has the timestamp ticks, in units of 1/SampleRate s.
 // It ignores a packet without a valid duration, whose time then counts as a gap.
 func (c *Converter) WritePacket(ticks int64, packet []byte) error {
-	const maxPacketSamples = SampleRate * 120 / 1000
 	duration := opus.PacketDuration2(packet)
 	if duration == 0 || duration > maxPacketSamples {
 		return nil
 	}
-	gap, isOpen := c.measureGap(ticks)
-	if !isOpen || gap < -maxPacketSamples || gap > maxFilledGap {
-		if err := c.startSegment(ticks); err != nil {
-			return err
-		}
-		gap = 0
+	gap, err := c.selectSegment(ticks)
+	if err != nil {
+		return err
 	}
 	if c.overlapCount++; gap+duration > 0 {
 		c.overlapCount = 0
 	} else if c.overlapCount > maxOverlapCount {
 		return nil
 	}
-	if err := c.writeFiller(rejectedPackets, gap); err != nil {
-		return err
+	packets := append(listFiller(rejectedPackets, gap), slices.Clone(packet))
+	c.preRoll = append(c.preRoll, packets...)
+	for surplus := countSamples(c.preRoll) - preRollSamples; surplus >= opus.PacketDuration2(c.preRoll[0]); c.preRoll = c.preRoll[1:] {
+		surplus -= opus.PacketDuration2(c.preRoll[0])
 	}
-	c.preRoll = append(c.preRoll[max(len(c.preRoll)+1-preRollCount, 0):], slices.Clone(packet))
-	return c.writePage(packet)
+	return c.writePages(packets)
 }
 
-// startSegment ends the open segment, if there is one, and gives the next input the timestamps from ticks on.
-func (c *Converter) startSegment(ticks int64) error {
-	if err := c.Flush(); err != nil {
-		return err
-	}
-	for _, packet := range c.preRoll {
-		if err := c.writePage(packet); err != nil {
-			return err
+// selectSegment makes the open segment one that can take input at ticks, and returns the samples that it lacks before ticks.
+func (c *Converter) selectSegment(ticks int64) (gap int64, err error) {
+	if last := c.latest; last != nil {
+		gap = ticks - (last.ticks + min(last.endSample, c.writtenSamples) - last.firstSample)
+		if last.endSample == openEnd && -maxPacketSamples <= gap && gap <= maxFilledGap {
+			return gap, nil
+		} else if last.tail == tailIsUndecided && max(gap, -gap) <= maxPacketSamples {
+			return gap, c.continueSegment()
 		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.segments = append(c.segments, segment{c.writtenSamples, openEnd, ticks})
-	return nil
+	if err := cmp.Or(c.endSegment(tailIsLive), c.ConfirmPause(), c.writePages(c.preRoll)); err != nil {
+		return 0, err
+	}
+	c.addSegment(c.writtenSamples, ticks)
+	return 0, nil
 }
 
-// measureGap returns the samples that the open segment lacks before ticks, if there is one.
-func (c *Converter) measureGap(ticks int64) (gap int64, isOpen bool) {
+// continueSegment follows a Flush with a segment that starts with the tail of the latest one, and has the same frame boundaries.
+func (c *Converter) continueSegment() error {
+	last, paddingSamples := c.latest, int64(0)
+	for (c.writtenSamples+paddingSamples+countSamples(c.preRoll)-last.endSample)%media.AudioFrameSamples != 0 {
+		paddingSamples += minPacketSamples
+	}
+	end, overlap := c.writtenSamples+paddingSamples+countSamples(c.preRoll), min(last.endSample-last.firstSample, tailSamples)
+	c.setTail(tailIsReplaced)
+	c.addSegment(end-overlap, last.ticks+last.endSample-last.firstSample-overlap)
+	return c.writePages(append(listFiller(silences, paddingSamples), c.preRoll...))
+}
+
+func (c *Converter) addSegment(firstSample, ticks int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.segments) == 0 {
-		return 0, false
+	c.latest = &segment{firstSample: firstSample, endSample: openEnd, ticks: ticks}
+	c.segments = append(c.segments, c.latest)
+}
+
+func (c *Converter) setTail(tail tailState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latest.endSample, c.latest.tail = min(c.latest.endSample, c.writtenSamples), tail
+}
+
+// endSegment ends the open segment, if there is one, and makes ffmpeg output its frames.
+func (c *Converter) endSegment(tail tailState) error {
+	if c.latest == nil || c.latest.endSample != openEnd {
+		return nil
 	}
-	last := c.segments[len(c.segments)-1]
-	return ticks - (last.ticks + c.writtenSamples - last.firstSample), last.endSample == openEnd
+	c.setTail(tail)
+	return c.writePages(listFiller(silences, flushSamples))
 }
 
 // Flush outputs the frames that ffmpeg holds until further input, which would arrive late by a pause. The pause stays a gap.
-func (c *Converter) Flush() error {
-	if _, isOpen := c.measureGap(0); !isOpen {
+// The last frames would have silence in place of audio that is only delayed, so they wait for further input or ConfirmPause.
+func (c *Converter) Flush() error { return c.endSegment(tailIsUndecided) }
+
+// ConfirmPause outputs the frames that wait since a Flush, as withheld ones.
+func (c *Converter) ConfirmPause() error {
+	if c.latest == nil || c.latest.tail != tailIsUndecided {
 		return nil
 	}
-	c.mutex.Lock()
-	c.segments[len(c.segments)-1].endSample = c.writtenSamples
-	c.mutex.Unlock()
-	return c.writeFiller(silences, flushSamples)
+	c.setTail(tailIsRecorded)
+	// Only further output wakes the goroutine that has those frames.
+	return c.writePages(listFiller(silences, flushSamples))
 }
 
-// writeFiller writes sampleCount samples of packets, rounded down to a multiple of 2.5 ms.
-func (c *Converter) writeFiller(packets [][]byte, sampleCount int64) error {
+// listFiller returns sampleCount samples of packets, rounded down to a multiple of minPacketSamples.
+func listFiller(packets [][]byte, sampleCount int64) (filler [][]byte) {
 	for _, packet := range packets {
 		for duration := opus.PacketDuration2(packet); sampleCount >= duration; sampleCount -= duration {
-			if err := c.writePage(packet); err != nil {
-				return err
-			}
+			filler = append(filler, packet)
+		}
+	}
+	return filler
+}
+
+func countSamples(packets [][]byte) (sampleCount int64) {
+	for _, packet := range packets {
+		sampleCount += opus.PacketDuration2(packet)
+	}
+	return sampleCount
+}
+
+func (c *Converter) writePages(packets [][]byte) error {
+	for _, packet := range packets {
+		if err := c.writePage(packet); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -219,26 +279,51 @@ func (c *Converter) hasStalled() bool {
 	return !c.pendingSince.IsZero() && time.Since(c.pendingSince) > stallTimeout
 }
 
+// outputFrame is an AAC frame that starts at sample of its segment's input.
+type outputFrame struct {
+	segment *segment
+	sample  int64
+	data    []byte
+}
+
 func (c *Converter) readFrames(output *bufio.Reader, queue *source.Queue) {
+	var waiting []outputFrame
 	minTicks := int64(math.MinInt64)
-	for sample := int64(-primingSamples); ; sample += media.AudioFrameSamples {
-		header, err := output.Peek(bitstream.ADTSHeaderSize)
-		if err != nil {
-			return
+	for sample, isLast := int64(-primingSamples), false; !isLast; sample += media.AudioFrameSamples {
+		data, err := readADTSFrame(output)
+		if isLast = err != nil; !isLast {
+			if owner := c.findSegment(sample); owner != nil {
+				waiting = append(waiting, outputFrame{owner, sample, data})
+			}
 		}
-		frame := make([]byte, max(int(header[3]&3)<<11|int(header[4])<<3|int(header[5])>>5, bitstream.ADTSHeaderSize))
-		if _, err := io.ReadFull(output, frame); err != nil {
-			return
-		}
-		// Input that was only delayed beyond a Flush starts with frames whose times have been used.
-		if ticks, hasInput := c.findTimestamp(sample); hasInput && ticks >= minTicks {
-			minTicks = ticks + media.AudioFrameSamples/2
-			queue.WritePacket(source.Packet{DecodeTime: media.TicksToDuration(ticks-opusDelaySamples, SampleRate), ArrivedAt: time.Now(), Data: frame})
+		for ; len(waiting) > 0; waiting = waiting[1:] {
+			frame, tail := waiting[0], c.findTailState(waiting[0])
+			if tail == tailIsUndecided && !isLast {
+				break
+			}
+			// A segment can start with frames whose times have been used.
+			if ticks := frame.segment.ticks + frame.sample - frame.segment.firstSample; tail != tailIsReplaced && ticks >= minTicks {
+				minTicks = ticks + media.AudioFrameSamples/2
+				queue.WritePacket(source.Packet{
+					DecodeTime: media.TicksToDuration(ticks-opusDelaySamples, SampleRate), ArrivedAt: time.Now(), IsWithheld: tail != tailIsLive, Data: frame.data,
+				})
+			}
 		}
 	}
 }
 
-func (c *Converter) findTimestamp(sample int64) (ticks int64, hasInput bool) {
+func readADTSFrame(output *bufio.Reader) ([]byte, error) {
+	header, err := output.Peek(bitstream.ADTSHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, max(int(header[3]&3)<<11|int(header[4])<<3|int(header[5])>>5, bitstream.ADTSHeaderSize))
+	_, err = io.ReadFull(output, frame)
+	return frame, err
+}
+
+// findSegment returns the segment of the frame that starts at sample, or nil if that is filler.
+func (c *Converter) findSegment(sample int64) *segment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.readSamples, c.pendingSince = sample, time.Time{}
@@ -246,9 +331,19 @@ func (c *Converter) findTimestamp(sample int64) (ticks int64, hasInput bool) {
 		c.segments = c.segments[1:]
 	}
 	if len(c.segments) == 0 || sample < c.segments[0].firstSample-primingSamples {
-		return 0, false
+		return nil
 	}
-	return c.segments[0].ticks + sample - c.segments[0].firstSample, true
+	return c.segments[0]
+}
+
+// findTailState returns tailIsLive for a frame before its segment's tail.
+func (c *Converter) findTailState(frame outputFrame) tailState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if frame.sample+tailSamples <= frame.segment.endSample {
+		return tailIsLive
+	}
+	return frame.segment.tail
 }
 
 // Close returns once the last AAC frame is in the queue and ffmpeg has exited.

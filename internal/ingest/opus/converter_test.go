@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -14,12 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 	"github.com/pion/webrtc/v4/pkg/media/oggreader"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func runFFmpeg(t *testing.T, input []byte, arguments string) []byte {
@@ -38,9 +39,9 @@ func encodeBeeps(t *testing.T) [][]byte {
 	return encodeOpus(t, `between(mod(t\,1)\,0.5\,0.6)*0.8*sin(6283*t):s=48000:d=6`)
 }
 
-// encodeOpus returns the 20 ms packets of ffmpeg's aevalsrc with options.
+// encodeOpus returns the packets of ffmpeg's aevalsrc with options, which last 20 ms by default.
 func encodeOpus(t *testing.T, options string) (packets [][]byte) {
-	ogg := runFFmpeg(t, nil, "-f lavfi -i aevalsrc="+options+" -c:a libopus -page_duration 20000 -f ogg -")
+	ogg := runFFmpeg(t, nil, "-f lavfi -i aevalsrc="+options+" -c:a libopus -page_duration 2500 -f ogg -")
 	reader, _, err := oggreader.NewWith(bytes.NewReader(ogg))
 	require.NoError(t, err)
 	for {
@@ -143,6 +144,10 @@ func TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt(t *testing.T) {
 			require.NoError(t, err)
 			latest = packet.DecodeTime
 			require.Greater(t, latest, start-30*time.Millisecond)
+			if latest >= start+308*time.Millisecond {
+				require.NoError(t, converter.ConfirmPause())
+			}
+			require.Equal(t, latest > start+330*time.Millisecond, packet.IsWithheld, "frame at %s", latest-start)
 		}
 	}
 }
@@ -220,7 +225,7 @@ func countSilentMilliseconds(t *testing.T, packets [][]byte, beforePacket func(c
 	require.NoError(t, err)
 	for index, packet := range packets {
 		if beforePacket(converter, index) {
-			require.NoError(t, converter.WritePacket(int64(firstTicks+index*packetSamples), packet))
+			require.NoError(t, converter.WritePacket(firstTicks+int64(index)*opus.PacketDuration2(packet), packet))
 		}
 	}
 	converter.Close()
@@ -250,12 +255,15 @@ func TestAudioAfterALossStartsAtItsFullLevel(t *testing.T) {
 }
 
 func TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-44", func(t *testing.T) {
-		packets := encodeOpus(t, steadyTone)
+	for _, packetMilliseconds := range []int{10, 20, 60} {
+		packets := encodeOpus(t, fmt.Sprint(steadyTone, " -frame_duration ", packetMilliseconds))
 		var counts []int
-		for flushIndex := 50; flushIndex < 66; flushIndex += 3 {
-			counts = append(counts, countSilentMilliseconds(t, packets, func(converter *Converter, index int) bool { return index != flushIndex || converter.Flush() == nil }))
+		for flushIndex := len(packets) / 3; flushIndex < len(packets)/3+16; flushIndex += 3 {
+			counts = append(counts, countSilentMilliseconds(t, packets, func(converter *Converter, index int) bool {
+				// The second Flush follows a segment that is shorter than its tail.
+				return index != flushIndex && index != flushIndex+10 && index != flushIndex+11 || converter.Flush() == nil
+			}))
 		}
-		require.Zero(t, slices.Max(counts), "silent milliseconds: %v", counts)
-	})
+		require.Zero(t, slices.Max(counts), "silent milliseconds with packets of %d ms: %v", packetMilliseconds, counts)
+	}
 }

@@ -50,6 +50,8 @@ type Packet struct {
 	IsConfig bool
 	// Keyframe is the encoder's flag, if the protocol has one. An IDR picture does not need it.
 	Keyframe bool
+	// IsWithheld marks audio that the protocol has held back for too long for viewers. It is only recorded.
+	IsWithheld bool
 	// DecodeTime is on a clock that all tracks share. It may start at any value, and does not wrap.
 	DecodeTime        time.Duration
 	CompositionOffset time.Duration

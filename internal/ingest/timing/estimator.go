@@ -27,6 +27,8 @@ type Times struct {
 	HasCaptureTime bool
 	// IsIrregular is true if the track's intervals say nothing about DecodeTime.
 	IsIrregular bool
+	// IsWithheld is true if ArrivedAt says nothing about the track's delay.
+	IsWithheld bool
 	// IsRepaired is set if the timestamp was wrong.
 	IsRepaired bool
 	// isAhead is true if DecodeTime may be too late, and so is no evidence for other frames.

@@ -132,7 +132,7 @@ func (s *trackSet) placeFrame(target *track, frame Times, placed time.Duration, 
 
 // finishFrame takes a frame whose decode time is final.
 func (s *trackSet) finishFrame(target *track, frame Times) {
-	if !frame.isAhead {
+	if !frame.isAhead && !frame.IsWithheld {
 		s.capture.addFrame(target, frame, s.started)
 		s.alignment.addFrame(frame)
 	}

@@ -23,6 +23,8 @@ const (
 	// audioIdleTickCount ticks without a packet, 500 ms, exceed the interval of Opus's discontinuous transmission.
 	// A pause of the node counts as one.
 	audioIdleTickCount = 25
+	// After maxAudioDelayTickCount ticks, 5 s, the audio has paused and is not only delayed.
+	maxAudioDelayTickCount = 250
 	// nackInterval is how often a missing packet is requested. A tick decides, so the margin makes it two of them.
 	nackInterval = 2*tickInterval - tickInterval/2
 	// maxNackPairCount keeps a request within one datagram.
@@ -70,6 +72,8 @@ func (s *session) receiveAudio(track *webrtc.TrackRemote, clock *trackClock) {
 	}, func(time.Time) {
 		if idleCount++; idleCount == audioIdleTickCount {
 			timed.flush()
+		} else if idleCount == maxAudioDelayTickCount {
+			_ = converter.ConfirmPause()
 		}
 		if pause.addTick() {
 			timed.flush()
