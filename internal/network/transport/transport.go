@@ -80,6 +80,8 @@ type Transport struct {
 	calls    sync.Map
 	loopback *loopback
 	load     loadMonitor
+	// lateAudio is shared by all links.
+	lateAudio link.LateAudio
 	// connections maps the ID in a received datagram to its *connection.
 	connections     sync.Map
 	connectionCount atomic.Uint32

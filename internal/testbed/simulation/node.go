@@ -26,6 +26,7 @@ type node struct {
 	// peers is in the order of first use, and peerByName indexes it.
 	peers      []*peer
 	peerByName map[string]*peer
+	lateAudio  link.LateAudio
 	hubs       []*distribution.Hub
 	registry   *prometheus.Registry
 	// A regional node has a replica, and an edge node an edge.

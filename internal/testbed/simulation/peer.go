@@ -49,7 +49,7 @@ func (n *node) addPeer(other *node) *peer {
 	p := &peer{node: n, flow: w.network.NewFlow(n.Node, other.Node), wakeAt: link.Never, caps: w.listCaps(n.Node, other.Node)}
 	p.link = link.New(n.scheduler.now, link.Config{
 		Name: other.Name, RoundTrip: w.scenario.Topology.RoundTrip(n.Site, other.Site), OverheadBytes: overheadBytes,
-		MaxPacketBytes: packetBytes, TrustsPacketLimit: true, ClusterTime: w.toClusterTime, OnDrop: n.reportDrop,
+		MaxPacketBytes: packetBytes, TrustsPacketLimit: true, ClusterTime: w.toClusterTime, OnDrop: n.reportDrop, LateAudio: &n.lateAudio,
 	})
 	p.link.SetBatchInterval(batchInterval)
 	if site, found := w.scenario.Topology.FindSite(other.Site); found && other.Site != n.Site {

@@ -53,13 +53,15 @@ type connection struct {
 	// minRTTs are the lowest round trips of the previous and the present period of watchDuration.
 	minRTTs  [2]time.Duration
 	minRTTAt time.Duration
+	// audioTimelyAt is the last tick at which at most lateAudioBacklog of audio waited.
+	audioTimelyAt time.Duration
 }
 
 func newConnection(l *Link, now time.Duration) *connection {
 	c := &connection{
 		link: l, budget: newBudget(l.ceiling), size: sizeSearch{limit: cmp.Or(l.config.MaxPacketBytes, math.MaxUint16)},
 		needsPing: true, reportedState: reportedState{peerCutoff: noCutoffBucket}, reportedCutoff: noCutoffBucket, minRTTs: [2]time.Duration{Never, Never},
-		dataSentAt: now - watchDuration, pingedAt: now - watchDuration, watchSentAt: now - watchDuration,
+		dataSentAt: now - watchDuration, pingedAt: now - watchDuration, watchSentAt: now - watchDuration, audioTimelyAt: now,
 	}
 	c.flight = flight{smoothedRTT: l.config.RoundTrip, onAcknowledgedOrLost: c.handleOutcome}
 	if l.config.TrustsPacketLimit {
@@ -138,7 +140,7 @@ func (c *connection) receive(now time.Duration, datagram []byte, deliveries []De
 			continue
 		case frameType == frameReport:
 			if lag, cutoff := frames.ReadUvarint(), frames.ReadUvarint(); number+1 == c.arrivals.next {
-				c.applyReport(lag, cutoff)
+				c.applyReport(now, lag, cutoff)
 			}
 			continue
 		case frameType == framePadding:
@@ -185,6 +187,8 @@ func (c *connection) readAck(now time.Duration, frames *wire.Reader) {
 		c.budget.restart(c.longPath.previousShare)
 	}
 	feedback.ExcessDelay = max(min(c.flight.latestRTT, c.flight.smoothedRTT)-c.getBaseRTT()-maxPathExtension, 0)
+	// A link that sheds nothing has seen no sign of that bottleneck.
+	feedback.IsOverflowing = c.link.demand.shedsLiveMedia() && c.sharesLateAudio(now)
 	if !c.link.config.IgnoresCongestion {
 		c.budget.observe(now, feedback, &c.link.demand, c.getMinRTT())
 	}
@@ -284,7 +288,7 @@ func (c *connection) appendSignals(now time.Duration, buffer []byte, record *sen
 		buffer = c.arrivals.appendAck(now, buffer)
 	}
 	if now-c.reportedAt >= heartbeatInterval-ackInterval {
-		buffer, c.reportedAt = l.appendReport(buffer), now
+		buffer, c.reportedAt = l.appendReport(buffer, c.findLateAudioFlags(now)), now
 	}
 	if now >= c.findPingTime(now) {
 		buffer, c.pingedAt, c.needsPing, record.needsAck = append(buffer, framePing), now, false, true

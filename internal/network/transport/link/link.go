@@ -35,6 +35,8 @@ type Config struct {
 	FirstSession uint64
 	// IgnoresCongestion switches rate control off, for tests.
 	IgnoresCongestion bool
+	// LateAudio is shared by the links of this node. A link without one has its own.
+	LateAudio *LateAudio
 	// ClusterTime converts a monotonic time.
 	ClusterTime func(time.Duration) time.Time
 	// OnDrop is called for each message that the link gives up on. It must not call the link, and is
@@ -65,6 +67,7 @@ type Link struct {
 
 // New returns a link that queues messages until Connect.
 func New(now time.Duration, config Config) *Link {
+	config.LateAudio = cmp.Or(config.LateAudio, &LateAudio{})
 	l := &Link{config: config, flows: map[string]*flow{}, demand: newAllocator(), ceiling: ratecontrol.MaxRate, session: config.FirstSession, tickedAt: now}
 	for index := range laneCount {
 		l.outboxes[index] = outbox{lane: index, onDrop: l.handleDrop}
@@ -208,6 +211,7 @@ func (l *Link) tick(now time.Duration) {
 		return
 	}
 	l.trackBulk(now)
+	l.trackLateAudio(now, backlogBytes[laneAudio])
 	c.flight.expire(now)
 	c.budget.advance(now, elapsed, c.flight.smoothedRTT, &l.demand, &backlogBytes)
 	wasCongested := l.demand.shedsLiveMedia()
@@ -321,7 +325,7 @@ func (l *Link) Status(now time.Duration) Status {
 	}
 	if c := l.connection; c != nil {
 		status.QueueDelay, status.PeerLag, status.PeerCutoff = c.budget.estimator.QueueDelay, c.peerLag, convertBucket(c.peerCutoff)
-		status.PeerStarvation = c.peerStarvation
+		status.PeerStarvation = c.getPeerStarvation()
 		if c.flight.hasRTT {
 			status.RTT, status.MinRTT = max(c.flight.smoothedRTT, 1), max(c.getMinRTT(), 1)
 		}

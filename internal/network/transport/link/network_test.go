@@ -81,6 +81,8 @@ type conditions struct {
 	// mbps, unless 0, is a cap with a drop-tail queue, by default of 200 ms.
 	mbps  float64
 	queue time.Duration
+	// countsBytes makes that queue drop only a packet that does not fit, as Linux's tbf does. Small packets then pass a full queue.
+	countsBytes bool
 	// packetRate, unless 0, replaces mbps with a limit of packets a second.
 	packetRate float64
 	mtu        int
@@ -93,6 +95,8 @@ type path struct {
 	tunnelMbps  float64
 	tunnel      deque[func() int]
 	pausedUntil time.Duration
+	// If lateAudio is set, the endpoints that send on this path are one node, and share it and a clock.
+	lateAudio *LateAudio
 }
 
 // endpoint is one end of a link, on a machine with its own clock.
@@ -121,8 +125,11 @@ func (n *network) connect(roundTrip time.Duration, configure ...func(*Config)) (
 	newEndpoint := func(outbound *path) *endpoint {
 		e := &endpoint{network: n, path: outbound, delay: roundTrip / 2, wakeAt: Never, onDelivery: func(Delivery) {}}
 		e.clockOffset = time.Duration(n.random.Int64N(int64(time.Hour)))
+		if outbound.lateAudio != nil {
+			e.clockOffset = time.Hour
+		}
 		config := Config{
-			RoundTrip: roundTrip, OverheadBytes: overheadBytes, MaxPacketBytes: 1500,
+			LateAudio: outbound.lateAudio, RoundTrip: roundTrip, OverheadBytes: overheadBytes, MaxPacketBytes: 1500,
 			ClusterTime: func(now time.Duration) time.Time { return epoch.Add(now - e.clockOffset) },
 			OnDrop: func(message *Message, _ DropReason) {
 				if message.OnDrop != nil {
@@ -221,7 +228,11 @@ func (e *endpoint) transmit(datagram []byte) {
 			queue = 200 * ms
 		}
 		// Without the noise, links that send in phase would always get the same places in a full queue.
-		if p.busyUntil = max(p.busyUntil, n.now); float64(p.busyUntil-n.now) > float64(queue)*(1-0.05*n.random.Float64()) {
+		limit := float64(queue) * (1 - 0.05*n.random.Float64())
+		if p.countsBytes {
+			limit = float64(queue) - float64(size)*8e3/p.mbps
+		}
+		if p.busyUntil = max(p.busyUntil, n.now); float64(p.busyUntil-n.now) > limit {
 			return
 		}
 		if p.packetRate > 0 {

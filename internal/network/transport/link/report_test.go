@@ -26,7 +26,7 @@ func TestPeerReportsItsStarvation(t *testing.T) {
 func TestEarlierReleaseReadsTheLagAndCutoffOfAStarvedPeer(t *testing.T) {
 	l := &Link{lag: 70 * ms, starvation: starvation.Starved, demand: allocator{cutoff: 300}}
 	var lag, cutoff uint64
-	for frames := wire.NewReader(l.appendReport(nil)); frames.Len() > 0; {
+	for frames := wire.NewReader(l.appendReport(nil, flagLateInbound)); frames.Len() > 0; {
 		require.EqualValues(t, frameReport, frames.ReadUint8())
 		lag, cutoff = frames.ReadUvarint(), frames.ReadUvarint()
 	}

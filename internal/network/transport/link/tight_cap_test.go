@@ -1,32 +1,59 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
-// Sixteen senders of unequal size and distance feed one relay, with large packets. All of them probe for video at once, which overflows the queue.
-func TestAudioThatBarelyFitsASharedCapStaysTimely(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-30", checkAudioUnderATightCap)
-}
-
-func checkAudioUnderATightCap(t *testing.T) {
+// addTightCapLinks starts sixteen links of unequal size and distance, with large packets. It returns the cap of which their audio takes 93%.
+func (n *network) addTightCapLinks() (loads []*workload, mbps float64) {
 	const audioShare, audioMbpsWithHeaders = 0.93, 0.0715
-	n := newNetwork(t, 0)
-	var loads []*workload
-	totalCount := 0
 	for index := range 16 {
 		roundTrip, channelCount := []time.Duration{118, 146, 118, 146, 198, 284, 328, 146}[index%8]*ms, []int{50, 50, 40, 40, 5, 4, 3, 20}[index%8]
 		w := n.startWorkload(roundTrip, func(config *Config) { config.MaxPacketBytes = 59_000 })
 		w.sender.SetBatchInterval(4 * ms)
 		w.addChannels(channelCount, []float64{0.066, 0.072, 0.08})
-		loads, totalCount = append(loads, w), totalCount+channelCount
+		loads, mbps = append(loads, w), mbps+float64(channelCount)*audioMbpsWithHeaders/audioShare
 	}
-	n.during(faultStart, faultEnd, conditions{mbps: float64(totalCount) * audioMbpsWithHeaders / audioShare})
-	n.runUntil(faultEnd + 4*time.Second)
-	require.LessOrEqual(t, summarize(loads, Audio, faultStart+onsetTime, faultEnd).getPercentile(100), maxAudioDelay)
+	return loads, mbps
+}
+
+// The audio keeps the queue level, and the small links must not take that for a longer path and probe for video.
+func TestAudioThatBarelyFitsASharedCapStaysTimely(t *testing.T) {
+	for _, sharedNode := range []string{"receiver", "sender"} {
+		for _, countsBytes := range []bool{false, true} {
+			for seed := range max(*seedCount, 2) {
+				t.Run(fmt.Sprintf("%s/%t/%d", sharedNode, countsBytes, seed), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, seed)
+					map[string]*path{"receiver": &n.reverse, "sender": &n.forward}[sharedNode].lateAudio = &LateAudio{}
+					loads, mbps := n.addTightCapLinks()
+					n.during(faultStart, faultEnd, conditions{mbps: mbps, countsBytes: countsBytes})
+					n.runUntil(faultEnd + recoveryTime)
+					assert.Zero(t, summarize(loads, Audio, 0, faultEnd).missingCount, "audio parts missing")
+					assert.LessOrEqual(t, summarize(loads, Audio, faultStart+onsetTime, faultEnd).getPercentile(100), maxAudioDelay, "worst audio delay")
+					for index, w := range loads {
+						assert.Equal(t, NoCutoff, w.sender.getStatus().Cutoff, "the cutoff of link %d after the recovery", index)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo(t *testing.T) {
+	n := newNetwork(t, 0)
+	n.forward.lateAudio = &LateAudio{}
+	capped, longer := n.startWorkload(80*ms), n.startWorkload(80*ms)
+	capped.addChannels(10, ladder)
+	longer.addChannels(10, ladder)
+	capped.sender.path = &path{conditions: conditions{mbps: 5 * audioMbps}}
+	n.during(faultStart, Never, conditions{delay: 100 * ms, loss: 0.03})
+	n.runUntil(faultEnd)
+	require.True(t, longer.sender.connection.sharesLateAudio(longer.sender.getTime()))
+	assert.Zero(t, longer.withheldAt, "the last time that video was withheld")
 }

@@ -237,7 +237,7 @@ func (p *drainProgress) observe(now time.Duration, path Estimate, share float64)
 		p.lowest, p.improvedAt, p.share = congestion, now, share
 	}
 	p.trough, p.peak = min(p.trough, congestion), max(p.peak, congestion)
-	if p.peak-p.trough > minPathStep || path.RecentLoss > maxRandomLoss {
+	if p.peak-p.trough > minPathStep || path.RecentLoss > maxRandomLoss || path.IsOverflowing {
 		p.trough, p.peak, p.variedAt = congestion, congestion, now
 	}
 	if now-p.variedAt < maxQueueTime || congestion < p.remaining {

@@ -30,6 +30,8 @@ type Feedback struct {
 	SentAt, ArrivedAt time.Duration
 	// ExcessDelay is the part of the round trip that no path explains, so it is a queue whatever the history says.
 	ExcessDelay time.Duration
+	// IsOverflowing reports that another link, probably behind the same bottleneck, has no room for its audio.
+	IsOverflowing bool
 	// These count from the start of the connection up to that datagram.
 	SentCount, SentBytes, BulkBytes, ReceivedBytes uint64
 	// LostCount falls again if datagrams were only reordered.
@@ -49,6 +51,8 @@ type Estimate struct {
 	Congestion time.Duration
 	// HasHeavyLoss reports more loss than can be random, in more than one sample.
 	HasHeavyLoss bool
+	// IsOverflowing is that of the last Feedback. No delay counts as a longer path then.
+	IsOverflowing bool
 	// HasLossBurst reports that the last sample has lost most of its datagrams.
 	HasLossBurst bool
 	// HasLongerPath reports that the last sample has shown a supposed queue to be the path's own delay.
@@ -97,7 +101,7 @@ func (e *Estimator) Observe(feedback Feedback, mayStep bool) bool {
 		return false
 	}
 	heavyLoss, queuedLoss := e.measureLoss()
-	if heavyLoss > 0 || feedback.ExcessDelay > 0 {
+	if e.IsOverflowing = feedback.IsOverflowing; e.IsOverflowing || heavyLoss > 0 || feedback.ExcessDelay > 0 {
 		e.delay.forgetLongerPath()
 	}
 	e.QueueDelay = max(e.QueueDelay, feedback.ExcessDelay)
