@@ -53,6 +53,8 @@ type channelState struct {
 	isUrgent bool
 	// failingSince is the time of the first failed attempt since the last success, or zero.
 	failingSince time.Time
+	// incarnations has the process of each replica with which the queue was last exchanged.
+	incarnations map[string]uint64
 }
 
 type mergeMessage struct {
@@ -150,7 +152,7 @@ func (o *Outbox) merge(channel string, other queue) mergeMessage {
 	defer o.mutex.Unlock()
 	state := o.channels[channel]
 	if state == nil {
-		state = &channelState{}
+		state = &channelState{incarnations: map[string]uint64{}}
 		o.channels[channel] = state
 	}
 	o.isUnsaved = state.merge(other) || o.isUnsaved
@@ -180,13 +182,26 @@ func (o *Outbox) Run(ctx context.Context) {
 			if o.waiting[channel] = time.Now().Add(takeoverDelay); !state.hasWorker {
 				state.hasWorker = true
 				workers.Go(func() { o.serveChannel(ctx, channel, state) })
-			} else if state.isUrgent {
-				// The worker may be waiting for the receiver, and the replicas need the new notification now.
+			} else if state.isUrgent || o.hasUninformedReplica(channel, state) {
+				// The worker may be waiting for the receiver, and the replicas need the notifications now.
 				workers.Go(func() { o.exchange(ctx, channel) })
 			}
 			state.isSending, state.isUrgent = state.isSending || state.isUrgent, false
 		}
 	})
+}
+
+// hasUninformedReplica reports whether a replica has joined or restarted since the last exchange. The caller holds mutex.
+func (o *Outbox) hasUninformedReplica(channel string, state *channelState) bool {
+	return slices.ContainsFunc(o.listReplicas(channel), func(name string) bool {
+		peer := o.env.Transport.Peer(name)
+		return name != o.env.Self.Name && peer.Alive && peer.Incarnation != state.incarnations[name]
+	})
+}
+
+func (o *Outbox) listReplicas(channel string) []string {
+	record := o.env.Directory.GetChannelRecord(channel)
+	return slices.Concat(record.Replicas, record.ProposedReplicas)
 }
 
 func (o *Outbox) save() {
@@ -218,25 +233,27 @@ func (o *Outbox) SynchronizeWith(ctx context.Context, channel string, names []st
 
 // exchange merges the channel's queue with those of its other replicas, and returns their responses.
 func (o *Outbox) exchange(ctx context.Context, channel string) []mergeMessage {
-	record := o.env.Directory.GetChannelRecord(channel)
-	return o.exchangeWith(ctx, channel, slices.Concat(record.Replicas, record.ProposedReplicas))
+	return o.exchangeWith(ctx, channel, o.listReplicas(channel))
 }
 
 func (o *Outbox) exchangeWith(ctx context.Context, channel string, names []string) (responses []mergeMessage) {
 	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
 	defer cancel()
 	request := o.merge(channel, queue{})
-	var responsesMutex sync.Mutex
 	var group sync.WaitGroup
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if name == o.env.Self.Name || o.env.Transport.Peer(name).Silent {
+		peer := o.env.Transport.Peer(name)
+		if name == o.env.Self.Name || peer.Silent {
 			continue
 		}
 		group.Go(func() {
 			if response, err := transport.Call[mergeMessage, mergeMessage](ctx, o.env.Transport, name, methodMerge, request); err == nil {
 				o.merge(channel, response.Queue)
-				responsesMutex.Lock()
-				defer responsesMutex.Unlock()
+				o.mutex.Lock()
+				defer o.mutex.Unlock()
+				if state := o.channels[channel]; state != nil {
+					state.incarnations[name] = peer.Incarnation
+				}
 				responses = append(responses, response)
 			}
 		})

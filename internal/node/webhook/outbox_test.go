@@ -68,6 +68,36 @@ func TestRejectedChannelsBlockNoOtherAndSurviveARestart(t *testing.T) {
 	}
 }
 
+func TestWaitingNotificationReachesEachNewReplicaAndEachNewDisk(t *testing.T) {
+	t.Parallel()
+	attempts := make(chan struct{}, 1000)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		attempts <- struct{}{}
+		w.WriteHeader(http.StatusInternalServerError)
+	}))
+	t.Cleanup(receiver.Close)
+	var members []cluster.Node
+	for _, name := range []string{"a", "b", "c", "d"} {
+		members = append(members, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
+	}
+	nodes := servicetest.Start(t, servicetest.Options{Nodes: members})
+	nodes.PutChannel(cluster.Channel{ID: "show", ReplicaSet: cluster.ReplicaSet{Replicas: []string{"a", "b", "c"}}})
+	node := nodes.Node("a")
+	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: SettingKey, Revision: 1, Value: fmt.Appendf(nil, `{"url":%q}`, receiver.URL)}}})
+	outbox := NewOutbox(node.Environment)
+	node.Run(func(ctx context.Context) error { outbox.Run(ctx); return nil })
+	outbox.Send(Notification{Channel: "show", Time: time.Now()})
+	<-attempts
+
+	// These outboxes do not run, so they save nothing and ask for nothing.
+	requirePending := func(replica *Outbox) {
+		require.Eventually(t, func() bool { return replica.HasPendingUpTo("show", 0) }, time.Minute, 10*time.Millisecond)
+	}
+	nodes.PutChannel(cluster.Channel{ID: "show", ReplicaSet: cluster.ReplicaSet{Replicas: []string{"a", "b", "d"}}})
+	requirePending(NewOutbox(nodes.Node("d").Environment))
+	requirePending(NewOutbox(nodes.Restart("d").Environment))
+}
+
 func TestDamagedFileGivesNoOtherNotification(t *testing.T) {
 	env := servicetest.Start(t, servicetest.Options{Nodes: []cluster.Node{{Name: "a", Role: cluster.RoleRegional, Region: "a"}}}).Node("a").Environment
 	env.Logger = slog.New(slog.DiscardHandler)
