@@ -52,6 +52,23 @@ func TestChannelThatIsDeletedWithoutAQuorumKeepsItsReplicas(t *testing.T) {
 	require.Contains(t, string(f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)), `"generation":1`)
 }
 
+// A spare, or a replica with a new disk, has no chunk log, so two replicas without chunks prove nothing.
+func TestDeletionWaitsForTheOnlyReplicaWithUnsavedFrames(t *testing.T) {
+	for name, holderError := range map[string]error{"answers": nil, "is silent": context.DeadlineExceeded} {
+		t.Run(name, func(t *testing.T) {
+			f := startRemovalFixture(t)
+			f.Node("a").Config.Archive = "file:///archive"
+			for _, name := range []string{"a", "b"} {
+				transport.Serve(f.Node(name).Transport, "ingest.HasUnsavedFrames", func(context.Context, string, string) (bool, error) { return false, nil })
+			}
+			transport.Serve(f.Node("c").Transport, "ingest.HasUnsavedFrames", func(context.Context, string, string) (bool, error) { return true, holderError })
+			f.requireStatus(http.StatusNoContent, "a", "DELETE /v1/channels/ch0", "")
+			record := f.Node("a").Directory.GetChannelRecord("ch0")
+			require.True(t, record.IsDeleting && !record.Deleted, "the replicas must continue: %+v", record)
+		})
+	}
+}
+
 func (f *registryFixture) startDeletionCompleter() {
 	node := f.Node("registry")
 	server := &Server{env: node.Environment, registry: registry.NewClient(node.Environment)}

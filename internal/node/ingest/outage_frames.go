@@ -47,11 +47,13 @@ func (s *Service) serveListOutageFrames(_ context.Context, _ string, request lis
 	return splitIntoRecords(runs)[0].Encode(), nil
 }
 
-// fetchOutageFrames returns the frames of a majority of the replicas, which include every released one, or of all that answer.
+// fetchOutageFrames returns the frames of all replicas that answer. A majority would not do, because a spare or a new
+// disk has no chunk log. Once a majority has answered, it does not wait for a replica that the transport finds silent.
 func (s *Service) fetchOutageFrames(channel string) (runs []media.BacklogRun) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	type response struct {
+		name string
 		runs []media.BacklogRun
 		err  error
 	}
@@ -60,13 +62,18 @@ func (s *Service) fetchOutageFrames(channel string) (runs []media.BacklogRun) {
 	for _, name := range replicas {
 		go func() {
 			fetched, err := s.fetchOutageFramesOf(ctx, name, channel)
-			responses <- response{fetched, transport.IgnoreUnknownMethod(err)}
+			responses <- response{name, fetched, transport.IgnoreUnknownMethod(err)}
 		}()
 	}
-	for answerCount, count := 0, 0; count < len(replicas) && answerCount <= len(replicas)/2; count++ {
-		reply := <-responses
-		if runs = append(runs, reply.runs...); reply.err == nil {
-			answerCount++
+	mayAnswer := func(name string) bool { return !s.env.Transport.Peer(name).Silent }
+	for pending, answerCount := slices.Clone(replicas), 0; len(pending) > 0 && (answerCount <= len(replicas)/2 || slices.ContainsFunc(pending, mayAnswer)); {
+		select {
+		case reply := <-responses:
+			pending = slices.DeleteFunc(pending, func(name string) bool { return name == reply.name })
+			if runs = append(runs, reply.runs...); reply.err == nil {
+				answerCount++
+			}
+		case <-time.After(tickInterval):
 		}
 	}
 	slices.SortFunc(runs, func(a, b media.BacklogRun) int { return compareRuns(a.Describe(), b.Describe()) })

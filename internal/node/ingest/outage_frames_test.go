@@ -9,7 +9,26 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 )
+
+// A spare has no chunk log, so the last replica to answer can have the only copy.
+func TestOutageFramesAreFetchedFromTheSlowestReplica(t *testing.T) {
+	f := newFixture(t)
+	run := media.BacklogRun{
+		Session: 1, Config: media.TrackConfig{Track: media.TrackAudio, Data: []byte{0x11, 0x90}},
+		Frames: []media.SourceFrame{{CaptureTime: time.Now(), Keyframe: true, Data: []byte{1}}},
+	}
+	transport.Serve(f.cluster.Node("c").Transport, methodListOutageFrames, func(_ context.Context, _ string, request listOutageFramesRequest) ([]byte, error) {
+		if request.After.Session != 0 {
+			return nil, nil
+		}
+		time.Sleep(300 * time.Millisecond)
+		return (&media.BacklogRecord{Runs: []media.BacklogRun{run}}).Encode(), nil
+	})
+	service, _ := f.services.Load("c")
+	require.Len(t, service.(*Service).fetchOutageFrames(testChannel), 1)
+}
 
 func TestOriginSettlesNoOfferedFrameBeforeItsOutageRestore(t *testing.T) {
 	f := newFixture(t)

@@ -16,8 +16,8 @@ const (
 // HasUnsavedFrames reports whether deleting channel now could keep frames that viewers have got out of the archive.
 // A deletion stops replication, so the archive gets only what is in saved parts by then.
 //
-// Any majority of the replicas includes one that holds each released chunk, so a majority without such chunks settles
-// it. If no majority answers, any replica may have some. A removed node has none, and one of an earlier release cannot tell.
+// A spare or a new disk gets no chunk log, so one replica can have the only copy of a released chunk, and a silent
+// one may have some. A removed node has none, and one of an earlier release cannot tell.
 func HasUnsavedFrames(ctx context.Context, env *service.Environment, channel string) bool {
 	record, found := env.Directory.FindChannel(channel)
 	if !found {
@@ -41,15 +41,12 @@ func HasUnsavedFrames(ctx context.Context, env *service.Environment, channel str
 			responses <- response{hasFrames, transport.IgnoreUnknownMethod(err)}
 		}()
 	}
-	answerCounts := map[bool]int{}
 	for range replicas {
-		if reply := <-responses; reply.err == nil {
-			if answerCounts[reply.hasFrames]++; answerCounts[reply.hasFrames] > len(replicas)/2 {
-				return reply.hasFrames
-			}
+		if reply := <-responses; reply.hasFrames || reply.err != nil && env.Config.Archive != "" {
+			return true
 		}
 	}
-	return answerCounts[true] > 0 || env.Config.Archive != ""
+	return false
 }
 
 // serveHasUnsavedFrames also answers true for a running show, which may release further chunks.
