@@ -74,7 +74,7 @@ type backlog struct {
 	heldBytes int
 	// resumedAt is the writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones.
 	resumedAt time.Duration
-	// creditDelay is how long the backlog has waited for credit, in which it does not age.
+	// creditDelay is how long the backlog has waited for the origin, in which it does not age.
 	creditDelay time.Duration
 	// hasCurrentOrigin is true if the latest origin has protocol version 2 or later.
 	hasCurrentOrigin bool

@@ -24,7 +24,15 @@ func (s *sender) addCredit(credit publish.Credit) {
 	s.renditionCount = credit.RenditionCount
 }
 
-// updateCreditDelay takes the time that the backlog has waited for credit since the last call. The delay ends with the frames that have waited.
+// awaitsOrigin reports whether the origin, and not the uplink, delays the unacknowledged frames: it withholds credit, or has them all.
+func (s *sender) awaitsOrigin(frames *backlog) bool {
+	for range s.listBacklog(frames) {
+		return s.requestedBytes > 0
+	}
+	return true
+}
+
+// updateCreditDelay takes the time that the backlog has waited for the origin since the last call. The delay ends with the frames that have waited.
 func (b *backlog) updateCreditDelay(wait, now time.Duration) {
 	var oldestAge time.Duration
 	for track := range b.tracks {

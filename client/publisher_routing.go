@@ -54,7 +54,7 @@ func (p *Publisher) maintainLinks() {
 			p.seedCount++
 		}
 		var creditWait time.Duration
-		if p.active != nil && !isOriginMissing && p.active.sender.requestedBytes > 0 {
+		if p.active != nil && !isOriginMissing && p.active.sender.awaitsOrigin(&p.backlog) {
 			creditWait = maintenanceInterval
 		}
 		p.backlog.updateCreditDelay(creditWait, now.Sub(p.startTime))

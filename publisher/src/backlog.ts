@@ -64,7 +64,7 @@ export class Backlog {
   /** The writtenAt from which the origin gets frames live. It owes no prompt acknowledgement for earlier ones. */
   resumedAt = 0;
   private frameCount = 0;
-  /** How long the backlog has waited for credit, in which it does not age. */
+  /** How long the backlog has waited for the origin, in which it does not age. */
   private creditDelay = 0;
 
   constructor(private readonly maxByteCount: number) {}
@@ -129,7 +129,7 @@ export class Backlog {
     });
   }
 
-  /** Takes the time that the backlog has waited for credit since the last call. The delay ends with the frames that have waited. */
+  /** Takes the time that the backlog has waited for the origin since the last call. The delay ends with the frames that have waited. */
   updateCreditDelay(wait: number, now: number): void {
     const oldestAge = Math.max(...this.queues.map(({ frames }) => now - (frames[0]?.writtenAt ?? now)));
     this.creditDelay = Math.min(this.creditDelay + wait, oldestAge, MAX_CREDIT_DELAY);

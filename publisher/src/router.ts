@@ -92,8 +92,8 @@ export class Router implements LinkOwner {
   maintain(now: number): void {
     const isOriginMissing = this.isOriginMissing(now);
     if (now - this.maintainedAt >= MAINTENANCE_INTERVAL) {
-      const awaitsCredit = !isOriginMissing && this.active?.state.sender?.awaitsCredit();
-      this.backlog.updateCreditDelay(awaitsCredit ? MAINTENANCE_INTERVAL : 0, now);
+      const awaitsOrigin = !isOriginMissing && this.active?.state.sender?.awaitsOrigin();
+      this.backlog.updateCreditDelay(awaitsOrigin ? MAINTENANCE_INTERVAL : 0, now);
       this.maintainedAt = now - Math.min(now - this.maintainedAt - MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 5);
       this.checkAcknowledgements(now);
       this.checkGeneration(now);

@@ -106,8 +106,9 @@ export class Sender {
     this.skipFrames(Math.max(startedAt - MAX_LIVE_LAG, backlog.resumedAt));
   }
 
-  awaitsCredit(): boolean {
-    return this.requestedBytes > 0;
+  /** Reports whether the origin, and not the uplink, delays the unacknowledged frames: it withholds credit, or has them all. */
+  awaitsOrigin(): boolean {
+    return this.requestedBytes > 0 || this.listBacklog().next().done === true;
   }
 
   /** Makes every frame backlog. */

@@ -197,6 +197,17 @@ test("a backlog does not age while it waits for credit", async (context) => {
   await finish();
 });
 
+test("frames do not age while the origin has them and cannot save them", async (context) => {
+  const { cluster, run, finish } = await startShow(context);
+  await run(2000);
+  cluster.losesAcknowledgements = true;
+  await run(2000);
+  await cluster.advance(7 * 60_000);
+  cluster.losesAcknowledgements = false;
+  cluster.moveOrigin("ws://b");
+  await finish();
+});
+
 test("the publisher never returns to an earlier generation", async (context) => {
   const { cluster, publisher, run } = await startShow(context);
   await run(1000);

@@ -22,10 +22,13 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 		isShed bool
 		// hasFullDisks makes the followers refuse video for withheldDuration.
 		hasFullDisks bool
+		// staysLive leaves out the outage, so that the host never asks for credit.
+		staysLive bool
 	}{
 		"slow credit after the show":     {showDuration: 80 * time.Second},
 		"slow credit for shed video":     {showDuration: 8 * time.Minute, isShed: true},
 		"full disks":                     {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
+		"full disks take live video":     {showDuration: 10 * time.Minute, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
 		"no credit, and then a failover": {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,7 +44,7 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 				c.schedule(outageStart, func() {
 					if until := time.Now().Add(outage); test.isShed {
 						c.findOrigin().origin.shedsUntil = until
-					} else {
+					} else if !test.staysLive {
 						c.uplink.cutUntil = until
 					}
 				})

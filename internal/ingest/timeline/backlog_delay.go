@@ -7,7 +7,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// A backlog does not age while it waits for the origin's credit. Entries state that time as
+// A backlog does not age while it waits for the origin's credit, nor a part while it waits for a disk. Entries state that time as
 // media.IndexEntry.BacklogDelay, so that readers know how much further its records can be.
 
 const (
@@ -15,6 +15,8 @@ const (
 	maxUnstatedDelay = 15 * time.Second
 	// maxCreditWaitInterval is the longest time between two calls of NoteCreditWait that counts as one wait.
 	maxCreditWaitInterval = 2 * time.Second
+	// maxUndelayedSlotAge is how long an appended slot may be unsaved before it adds to the delay.
+	maxUndelayedSlotAge = resendWindow - time.Minute
 )
 
 // NoteCreditWait takes each tick at which a host has requested credit that it has not got.
@@ -25,10 +27,24 @@ func (c *Cutter) NoteCreditWait(now time.Time) {
 	c.backlog.waitedAt = now
 }
 
+// noteUnsavedSlots makes the delay cover the slots that this origin has appended. Its log saves them, or it ends.
+func (c *Cutter) noteUnsavedSlots(now time.Time) {
+	var oldestAge time.Duration
+	for key, ranges := range c.session.unsaved {
+		if key.index >= c.options.NextIndex && ranges[0].part == nil {
+			oldestAge = max(oldestAge, now.Sub(ranges[0].changedAt))
+		}
+	}
+	if excess := oldestAge - maxUndelayedSlotAge; excess > 0 && c.last != nil {
+		c.backlog.delay = max(c.backlog.delay, min(excess, c.last.BacklogDelay+maxUnstatedDelay, media.MaxBacklogDelay))
+		c.backlog.waitedAt = now
+	}
+}
+
 // expireBacklogDelay runs before session.expire. It ends the delay once no host has waited for a resendWindow.
 // Until then, it makes the frames of each part that is incomplete after a resendWindow late, because its headers take memory.
 func (c *Cutter) expireBacklogDelay(now time.Time) {
-	if now.Sub(c.backlog.waitedAt) > resendWindow {
+	if c.noteUnsavedSlots(now); now.Sub(c.backlog.waitedAt) > resendWindow {
 		c.backlog.delay = 0
 	}
 	if c.backlog.delay < time.Second {

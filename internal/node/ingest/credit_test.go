@@ -3,6 +3,7 @@ package ingest
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,14 +69,7 @@ func TestAudioBacklogIsSavedWhileEveryDiskRefusesVideo(t *testing.T) {
 	uplink := emulator.NewLastMile(emulator.Profile{})
 	started := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
 	f.waitForParts(3)
-	setDiskFaults := func(body string) {
-		for _, name := range replicaNames {
-			response := httptest.NewRecorder()
-			f.cluster.Node(name).Admin.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/debug/faults/disk", strings.NewReader(body)))
-			require.Equal(t, http.StatusNoContent, response.Code)
-		}
-	}
-	setDiskFaults(`{"full": true}`)
+	f.setDiskFaults(`{"full": true}`)
 	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
 	publisher := started.publisher.Load()
 	publisher.Reconnect()
@@ -93,7 +87,28 @@ func TestAudioBacklogIsSavedWhileEveryDiskRefusesVideo(t *testing.T) {
 		}
 		return savedCount >= outageEnd
 	})
-	setDiskFaults(`{}`)
+	f.setDiskFaults(`{}`)
+	f.finishHost(started)
+}
+
+func (f *fixture) setDiskFaults(body string) {
+	for _, name := range replicaNames {
+		response := httptest.NewRecorder()
+		f.cluster.Node(name).Admin.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/debug/faults/disk", strings.NewReader(body)))
+		require.Equal(f, http.StatusNoContent, response.Code)
+	}
+}
+
+func TestShowIsDegradedWhileEveryDiskRefusesVideo(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Testing.FaultInjection = true })
+	started := f.startHost(nil)
+	f.waitForParts(3)
+	f.setDiskFaults(`{"full": true}`)
+	f.waitUntil(func() bool {
+		return f.getStatus().State == StateDegraded && slices.ContainsFunc(f.readEntries(), func(entry media.IndexEntry) bool { return entry.IsShed })
+	})
+	f.setDiskFaults(`{}`)
+	f.waitUntil(func() bool { return f.getStatus().State == StateLive })
 	f.finishHost(started)
 }
 

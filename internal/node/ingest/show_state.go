@@ -107,7 +107,7 @@ func (t *stateTracker) listWarnings(last *media.IndexEntry) []string {
 	case t.state != StateDegraded:
 		return nil
 	case t.cause == causeOverload:
-		return []string{"the origin lacks CPU time, so the host withholds renditions and sends them later for the recording: add regional capacity"}
+		return []string{"the origin lacks CPU time or disk space, so the host withholds renditions and sends them later for the recording: add regional capacity"}
 	case t.cause == causeLateMedia:
 		return []string{fmt.Sprintf("the host's media arrives %.1f s after its capture, and viewers hold: the uplink or the encoder "+
 			"is slower than the stream, so lower the bitrate or use a faster connection", last.CutDelay.Seconds())}

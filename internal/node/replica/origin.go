@@ -168,7 +168,7 @@ func (o *Origin) SetReachable(nodes []string) {
 	})
 }
 
-// CountLiveRenditions returns how many renditions, from the lowest up, this node has the CPU time to take live from the host.
+// CountLiveRenditions returns how many renditions, from the lowest up, this node has the CPU time and the disk space to take live from the host.
 func (o *Origin) CountLiveRenditions() int {
 	return replication.Cutoff(math.Float64frombits(o.service.videoCutoff.Load())).CountRenditions(o.Channel())
 }

@@ -56,8 +56,13 @@ func (s *shedder) restore(utilization float64, elapsed time.Duration) {
 	}
 }
 
-// GetCutoff returns the live video that this node has the CPU time to take from hosts.
-func (m *Machine) GetCutoff() Cutoff { return m.cutoff }
+// GetCutoff returns the live video that this node has the CPU time and the disk space to take from hosts.
+func (m *Machine) GetCutoff() Cutoff {
+	if m.node.DiskFull {
+		return 0
+	}
+	return m.cutoff
+}
 
 // MeasureShedRenditions returns the number of renditions, with a fraction for a part of the channels, that are outside the cutoff.
 func (m *Machine) MeasureShedRenditions() float64 {
