@@ -22,14 +22,14 @@ func (s *Service) ReadDeleted(key media.PartKey) (payload []byte, epoch uint64) 
 }
 
 // ScanFrom calls visit with the saved records from index on, in every generation of channel's record in the directory.
-// It calls onGap wherever it passes entries that have expired or are lost, also at the end of the log.
-func (r *Reader) ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func() error) error {
+// It calls onGap with the next index wherever it passes entries that have expired or are lost, also at the end of the log.
+func (r *Reader) ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func(nextIndex uint64) error) error {
 	skipTo := func(next uint64) error {
 		if next <= index {
 			return nil
 		}
 		index = next
-		return onGap()
+		return onGap(next)
 	}
 	channel, _ := r.env.Directory.FindChannel(channelID)
 	for _, set := range listReplicaSets(channel) {

@@ -300,11 +300,11 @@ func (c *channel) advance(ctx context.Context, confirms bool) error {
 		isBehind := status.Last != nil && status.Last.Index >= nextIndex || media.GenerationOf(nextIndex) < record.Generation
 		if !record.Deleted && (confirms || isSilent || isBehind || !status.IsCaughtUp) {
 			// Entries expire once another replica's catalog has them, and a catalog that had skipped them would replace that one.
-			onGap := func() error {
+			onGap := func(gapEnd uint64) error {
 				if err := c.exchangeCopies(ctx, true); err != nil {
 					return err
 				}
-				return c.recoverInterruptedShow(ctx)
+				return c.recoverInterruptedShow(ctx, gapEnd)
 			}
 			if err := s.reader.ScanFrom(ctx, c.key.ID, nextIndex, func(saved *media.IndexRecord) { c.addRecord(record, saved) }, onGap); err != nil {
 				return fmt.Errorf("read the index of channel %s: %w", c.key.ID, err)

@@ -48,7 +48,7 @@ func (n transportNetwork) serveBytes(method string, handler bytesHandler) {
 // logReader is the part of replica.Reader that the package uses.
 type logReader interface {
 	ReadPart(ctx context.Context, key media.PartKey) ([]byte, error)
-	ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func() error) error
+	ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func(nextIndex uint64) error) error
 }
 
 type notificationPoster interface {

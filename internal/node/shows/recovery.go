@@ -98,8 +98,9 @@ func (c *channel) fetchStoredEntries(ctx context.Context, showID string, firstNu
 	return files, nil
 }
 
-// recoverInterruptedShow runs before a gap in the log is passed. If a restore has cut the latest show short, the archive may have more of it, which must precede the next generation.
-func (c *channel) recoverInterruptedShow(ctx context.Context) error {
+// recoverInterruptedShow runs before a gap in the log is passed, which ends at gapEnd. If a restore has cut the latest
+// show short, the archive may have more of it and later shows, which must precede the next generation.
+func (c *channel) recoverInterruptedShow(ctx context.Context, gapEnd uint64) error {
 	var showID string
 	c.update(func() {
 		show := c.catalog.GetLatest()
@@ -110,7 +111,28 @@ func (c *channel) recoverInterruptedShow(ctx context.Context) error {
 	if showID == "" || c.service.archive == nil {
 		return nil
 	}
-	return c.addStoredEntries(ctx, showID)
+	if err := c.addStoredEntries(ctx, showID); err != nil {
+		return err
+	}
+	return c.addShowsOfGap(ctx, gapEnd)
+}
+
+// addShowsOfGap adds the archived shows between the catalog's end and gapEnd. The latest show would otherwise take the next entry, and so span them.
+func (c *channel) addShowsOfGap(ctx context.Context, gapEnd uint64) error {
+	list, err := c.fetchArchivedList(ctx)
+	if err != nil {
+		return err
+	}
+	unfinished, err := c.fetchUnfinishedShows(ctx, list)
+	if err != nil {
+		return err
+	}
+	record := c.getRecord()
+	c.update(func() {
+		list.Shows = slices.DeleteFunc(append(list.Shows, unfinished...), func(show *catalog.Show) bool { return show.First < c.catalog.NextIndex || show.Next > gapEnd })
+		c.addListedShows(record, list)
+	})
+	return nil
 }
 
 // verifyShows republishes the complete shows whose playlists list less than the archive has.

@@ -339,7 +339,7 @@ func (p *simulatedProcess) ReadPart(ctx context.Context, key media.PartKey) (pay
 	return payload, err
 }
 
-func (p *simulatedProcess) ScanFrom(ctx context.Context, _ string, index uint64, visit func(*media.IndexRecord), onGap func() error) error {
+func (p *simulatedProcess) ScanFrom(ctx context.Context, _ string, index uint64, visit func(*media.IndexRecord), onGap func(uint64) error) error {
 	// records has nil for each gap.
 	var records []*media.IndexRecord
 	err := p.readFromMajority(ctx, func(isHeld func(*savedEntry) bool) error {
@@ -364,9 +364,11 @@ func (p *simulatedProcess) ScanFrom(ctx context.Context, _ string, index uint64,
 		}
 		return nil
 	})
-	for _, record := range records {
-		if err == nil && record == nil {
-			err = onGap()
+	for position, record := range records {
+		if err == nil && record == nil && position+1 < len(records) {
+			err = onGap(records[position+1].Entry.Index)
+		} else if err == nil && record == nil {
+			err = onGap(max(index, media.FirstIndex(p.cluster.getRecord().Generation)))
 		} else if err == nil {
 			visit(record)
 		}
@@ -379,7 +381,7 @@ func (p *simulatedProcess) ScanIndex(ctx context.Context, _ string, _, _ time.Ti
 	return func(yield func(*media.IndexRecord, error) bool) {
 		isActive := true
 		visit := func(record *media.IndexRecord) { isActive = isActive && yield(record, nil) }
-		if err := p.ScanFrom(ctx, simulatedChannel, 0, visit, func() error { return nil }); err != nil && isActive {
+		if err := p.ScanFrom(ctx, simulatedChannel, 0, visit, func(uint64) error { return nil }); err != nil && isActive {
 			yield(nil, err)
 		}
 	}

@@ -80,6 +80,7 @@ func (c *channel) fetchUnfinishedShows(ctx context.Context, complete *catalog.Ca
 
 // extendUnfinishedShow gives show its source files before it joins the catalog, which must know where its sessions end.
 func (c *channel) extendUnfinishedShow(ctx context.Context, show *catalog.Show) error {
+	show.Timeline.IsAdopted = true
 	detached := &catalog.Catalog{Shows: []*catalog.Show{show}}
 	c.update(func() {
 		if next := slices.IndexFunc(c.catalog.Shows, func(known *catalog.Show) bool { return known.First > show.First }); next >= 0 {

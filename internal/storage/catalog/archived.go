@@ -59,6 +59,23 @@ func (c *Catalog) divideSharedSessions() {
 	}
 }
 
+// isOfRestoredShow reports whether run is late frames from the time of an earlier cluster's show that is closed, or precedes a closed one.
+// A restored cluster saves the chunk log of its backup again, which that cluster had saved too.
+func (c *Catalog) isOfRestoredShow(run *recording.Run) bool {
+	if !run.IsBacklog {
+		return false
+	}
+	start, isClosed := run.GetStartTime(), false
+	for _, show := range slices.Backward(c.Shows) {
+		if isClosed = isClosed || show.Timeline == nil; show.End.Before(start) {
+			break
+		} else if isClosed && !start.Before(show.Start) {
+			return show.ClusterID != run.Record.FindClusterID()
+		}
+	}
+	return false
+}
+
 // isOfOtherLog reports whether both shows have an index, but at different times, as in two clusters with one archive prefix.
 func (s *Show) isOfOtherLog(other *Show) bool {
 	return s.ID != other.ID && s.First < other.Next && other.First < s.Next && (s.LastIndexTime.Before(other.Start) || other.LastIndexTime.Before(s.Start))

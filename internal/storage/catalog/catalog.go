@@ -137,6 +137,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	}
 	c.NextIndex, c.BacklogDelay = entry.Index+1, entry.BacklogDelay
 	runs, err := ListRuns(record)
+	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return c.isOfRestoredShow(&run) })
 	for index := range runs {
 		c.addReplacedSession(&runs[index])
 	}
@@ -175,7 +176,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	if show.Next, show.LastIndexTime = c.NextIndex, entry.CaptureTime.Add(entry.Duration).UTC(); continues {
 		timeline.Session, timeline.Generation = record.FindSession(), media.GenerationOf(entry.Index)
 		timeline.LastEntryTime, timeline.HasEndEntry, show.HasEnded = entry.CaptureTime.UTC(), entry.EndOfShow, entry.EndOfShow
-		timeline.IsHeld = entry.Hold
+		timeline.IsHeld, timeline.IsAdopted = entry.Hold, timeline.IsAdopted && rules.isOfLatestShow
 	}
 	show.updateTimes()
 	return err

@@ -66,6 +66,8 @@ type Timeline struct {
 	LastEntryTime time.Time `json:"last_entry_time"`
 	HasEndEntry   bool      `json:"has_end_entry,omitempty"`
 	IsHeld        bool      `json:"is_held,omitempty"`
+	// IsAdopted is true while only the archive has supplied the show. Its cluster may still run, so no other session continues it.
+	IsAdopted bool `json:"adopted,omitempty"`
 	// ReturnTime is the capture time of the first entry in which a host that was cut off has returned after the show's end.
 	ReturnTime time.Time `json:"return_time,omitzero"`
 	// LastWriteTime is when the last entry with frames of the show was written.
@@ -202,7 +204,7 @@ func (t *Timeline) isContinuedBy(record *media.IndexRecord, rules Rules) bool {
 		return silence < media.BacklogReach
 	}
 	wasEnded := rules.EndedAt.After(media.GetSessionStart(t.Session)) && rules.EndedAt.Before(entry.CaptureTime)
-	return silence < rules.ReconnectWindow && !wasEnded
+	return silence < rules.ReconnectWindow && !wasEnded && !t.IsAdopted
 }
 
 func (t *Timeline) addConfigs(entry *media.IndexEntry) {
