@@ -10,10 +10,10 @@ A viewer without a network for 8 s, in which its show ended and the next began, 
 | The edge ends a request whose `from` precedes the show | Stock players and the browser player continue into the next show by design |
 | **Each entry, playlist and past event names the first index of its show** | The viewer compares that with the index at which it joined. It also bounds the request for missed events, even across a whole missed show |
 
-A new generation must know at its first entry whether it continues a show. It names that entry only if it is sure: the session is new, and the channel has no earlier generation or the node has the notification of an end. Otherwise the field is 0 until the next show. A wrong 0 lets a viewer continue, but a wrong index would end a live show for every Go viewer.
+A new generation must know at its first entry whether it continues a show. It names that entry only if it is sure: the session is new, and the channel has no earlier generation or the node has the notification of an end. Otherwise it keeps the value of the previous generation's last entry, which the channel's record carries. Too low a value lets a viewer continue, but too high a one would end a live show for every Go viewer. At first the field was 0 there, and a viewer played the next show if all replicas had restarted during it.
 
 **Cost.** An optional field of up to 7 bytes in each entry, and a comment in each playlist.
 
-**Left.** The field is 0 in a show that has had a new generation or an origin of an earlier release. Carrying it in the channel's record, as `PreviousSession` is, would close the first case.
+**Left.** The field is 0 in a show that has had an origin of an earlier release, which writes none.
 
-**Tests.** `TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne` on real processes, `TestViewerThatResumesInALaterShowGetsOnlyItsOwn`, and an invariant of every simulation of the cutter.
+**Tests.** `TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne` and its variant `AfterARestart` on real processes (that replaces an expected failure whose cutter had no earlier generation to learn from), `TestViewerThatResumesInALaterShowGetsOnlyItsOwn`, and an invariant of every simulation of the cutter.

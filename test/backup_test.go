@@ -48,6 +48,10 @@ func TestBackupOfARunningClusterRestores(t *testing.T) {
 	}
 	copyFiles(filepath.Join(leader.DataDirectory, "registry.log"), backupDirectory)
 	createChannel(t, original, "later", "east")
+	signToken := func(channel string) string {
+		return api.callObject(201, "POST /v1/channels/"+channel+"/playback-tokens", "{}")["token"].(string)
+	}
+	earlierTokens := map[string]string{"show": signToken("show"), "later": signToken("later")}
 	runRestore := func() (string, error) {
 		output, err := exec.Command(getBinary(t), "restore", filepath.Join(backupDirectory, "registry.log"), "--state-dir", stateDirectory).CombinedOutput()
 		return string(output), err
@@ -73,12 +77,23 @@ func TestBackupOfARunningClusterRestores(t *testing.T) {
 	api.call(404, "GET /v1/channels/later", "")
 	createChannel(t, restored, "new", "west")
 	require.Contains(t, string(api.call(200, "GET /v1/channels/show", "")), `"stream_key_suspended":true`)
+	api.call(201, "POST /v1/channels", `{"id": "later", "private": true}`)
+	// A token that is accepted gets the answer for an unknown show.
+	requireReplayStatus := func(channel, token string, expected int) {
+		waitForStatus(t, 30*time.Second, restored.InSite("east-1")[0].HTTPURL+"/replay/"+channel+"/20270101T000000Z-7/show.json?token="+token, expected)
+	}
+	for channel, token := range earlierTokens {
+		requireReplayStatus(channel, signToken(channel), 404)
+		requireReplayStatus(channel, token, 401)
+	}
+	requireReplayStatus("show", "", 401)
 	refusal := startHost(t, restored, channel, useLowBitrates).waitForRefusal(t)
 	require.ErrorIs(t, refusal, client.ErrUnauthorized)
 	require.ErrorContains(t, refusal, "suspended, because the cluster was restored")
 	replaced := api.call(200, "POST /v1/channels/show/stream-key", "{}")
 	require.Contains(t, string(replaced), `"stream_key_suspended":false`)
 	require.NoError(t, json.Unmarshal(replaced, &channel))
+	requireReplayStatus("show", "", 404)
 	startHost(t, restored, channel, useLowBitrates)
 	api.waitForShowState("show", "live")
 	for _, part := range saved.Parts {

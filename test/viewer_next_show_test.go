@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,9 +14,39 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
 func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne(t *testing.T) {
+	requireViewersStopAtTheNextShow(t, func(*launcher.Cluster) {})
+}
+
+func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOneAfterARestart(t *testing.T) {
+	requireViewersStopAtTheNextShow(t, func(running *launcher.Cluster) {
+		for _, node := range running.WithRole(cluster.RoleRegional) {
+			require.NoError(t, running.Kill(t.Context(), node.Name))
+		}
+		for _, node := range running.WithRole(cluster.RoleRegional) {
+			require.NoError(t, running.Restart(t.Context(), node.Name, launcher.DiskIntact))
+		}
+		api := newAPIClient(t, running)
+		waitUntil(t, time.Minute, func() error {
+			var status struct {
+				PartIndex uint64 `json:"part_index"`
+			}
+			if _, body := api.send("GET /v1/channels/show/show", ""); json.Unmarshal(body, &status) != nil || media.GenerationOf(status.PartIndex) == 0 {
+				return fmt.Errorf("the show has no entry of a new generation: %s", body)
+			}
+			return nil
+		})
+		api.waitForShowState("show", "live")
+	})
+}
+
+// requireViewersStopAtTheNextShow calls inNextShow while its viewers are offline.
+func requireViewersStopAtTheNextShow(t *testing.T, inNextShow func(*launcher.Cluster)) {
 	running := startIngestCluster(t)
 	api, channel := newAPIClient(t, running), createChannel(t, running, "show", "east")
 	first := startHost(t, running, channel, endShowOnStop)
@@ -52,6 +84,7 @@ func TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne(t *testing.T) {
 	api.waitForShowState("show", "ended")
 	startHost(t, running, channel, endShowOnStop)
 	api.waitForShowState("show", "live")
+	inNextShow(running)
 	api.call(http.StatusCreated, "POST /v1/channels/show/events", `{"id": "next", "type": "bid"}`)
 	// The last entry of the first show leaves the live window.
 	time.Sleep(7 * time.Second)

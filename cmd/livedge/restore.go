@@ -34,7 +34,7 @@ The backup's stream keys are suspended, because they may have been revoked since
 	command.Flags().StringVar(&options.StateDirectory, "state-dir", "", "the output `directory` of livedge init, or the state directory of livedge up")
 	command.Flags().StringArrayVar(&options.RegionalDirectories, "regional-directory", nil,
 		"the directory.v1.json.gz `file` of a regional node whose disk has survived, which locates later recordings (repeatable)")
-	command.Flags().BoolVar(&options.KeepStreamKeys, "keep-stream-keys", false, "suspend no stream key, so that a key that was revoked after the backup publishes again")
+	command.Flags().BoolVar(&options.KeepStreamKeys, "keep-stream-keys", false, "suspend neither stream keys nor viewers' access, so that what was withdrawn after the backup works again")
 	command.Flags().BoolVar(&options.AllowRepetition, "again", false, "restore the backup of the previous restore again, which undoes every change since")
 	cobra.CheckErr(command.MarkFlagRequired("state-dir"))
 	rootCommand.AddCommand(command)

@@ -45,8 +45,8 @@ type IndexEntry struct {
 	Session uint64
 	// IsHandoverDue is true if the origin will soon pass the channel to another node, which pauses the media.
 	IsHandoverDue bool
-	// ShowStartIndex is the index of the first entry of the show. It is 0 if the show
-	// may have started in an earlier generation, or has had an origin of an earlier release.
+	// ShowStartIndex is the index of the first entry of the show. If a generation cannot tell whether it continues a show,
+	// it keeps that show's, so it is never too high. It is 0 once the show has had an origin of an earlier release.
 	ShowStartIndex uint64
 	// BacklogDelay is how long hosts have lately waited for credit, in whole seconds. It adds to BacklogReach, for this entry and until the next.
 	BacklogDelay time.Duration

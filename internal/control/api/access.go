@@ -149,9 +149,14 @@ func (s *Server) createPlaybackToken(w http.ResponseWriter, r *http.Request) err
 	}
 	// A token's expiry has whole seconds, so round up.
 	expiry := s.env.Transport.Now().Add(time.Duration(request.LifetimeSeconds+1) * time.Second).Truncate(time.Second).UTC()
-	token, err := s.playbackKeys.SignGrant(channel.ID, auth.Grant{Subject: request.Subject, Generation: channel.Generation, SignedAt: s.env.Transport.Now(), Expiry: expiry})
+	token, err := s.playbackKeys.SignGrant(channel.ID, s.newGrant(request.Subject, channel.Generation, expiry))
 	if err != nil {
 		return err
 	}
 	return httpjson.Write(w, http.StatusCreated, map[string]any{"token": token, "expires_at": expiry})
+}
+
+// newGrant returns a grant that this cluster signs now.
+func (s *Server) newGrant(subject string, generation uint32, expiry time.Time) auth.Grant {
+	return auth.Grant{Subject: subject, Generation: generation, Expiry: expiry, SignedAt: s.env.Transport.Now(), ClusterID: s.env.Directory.Members().ClusterID}
 }

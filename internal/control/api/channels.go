@@ -53,7 +53,9 @@ func (c channelSettings) applyTo(channel *cluster.Channel) error {
 	if c.Private != nil && *c.Private != channel.Private {
 		channel.AccessVersion++
 	}
-	channel.Private, channel.Ended = *cmp.Or(c.Private, &channel.Private), *cmp.Or(c.Ended, &channel.Ended)
+	if channel.Ended = *cmp.Or(c.Ended, &channel.Ended); c.Private != nil {
+		channel.SetPrivate(*c.Private)
+	}
 	if channel.Priority = *cmp.Or(c.Priority, &channel.Priority); channel.Priority < 0 || channel.Priority > maxPriority {
 		return httpjson.Errorf(http.StatusBadRequest, "priority %d must be from 0 to %d", channel.Priority, maxPriority)
 	}
@@ -210,6 +212,8 @@ func (s *Server) createChannel(w http.ResponseWriter, r *http.Request) error {
 			ID: request.ID, Revision: channel.Revision, Region: region, StreamKeyHash: cluster.HashStreamKey(streamKey),
 			LastDeletion: channel.LastDeletion, Budget: cluster.DefaultBudget, ReplicaSet: replicaSet, Private: request.Private != nil && *request.Private,
 			DeletedHistories: channel.ListInheritedHistories(), EndedAt: endedAt,
+			// A restore may have dropped an earlier channel with the ID.
+			MinTokenClusterID: s.env.Directory.Members().ClusterID,
 		}
 		return request.applyTo(channel)
 	})

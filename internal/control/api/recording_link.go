@@ -37,7 +37,7 @@ func (s *Server) createRecordingLink(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	expiry := s.env.Transport.Now().Add(recordingLinkLifetime).Truncate(time.Second).UTC()
-	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel.ID), auth.Grant{Subject: fmt.Sprint(channel.Generation), SignedAt: s.env.Transport.Now(), Expiry: expiry})
+	token, err := s.apiTokens.SignGrant(httpjson.ReadBearerToken(r), formatRecordingResource(channel.ID), s.newGrant(fmt.Sprint(channel.Generation), 0, expiry))
 	if err != nil {
 		return err
 	}

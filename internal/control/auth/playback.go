@@ -46,12 +46,23 @@ type Grant struct {
 	IssuedAt   time.Time
 	// SignedAt is the cluster time at which the channel had Generation, or zero.
 	SignedAt time.Time
+	// ClusterID is that of the cluster that has signed the token at SignedAt.
+	ClusterID uint64
 }
 
 // AllowsChannel is Allows for record. Under the ID of a deleted channel, g must also be newer than the deletion.
 func (g Grant) AllowsChannel(now time.Time, record *cluster.Channel) bool {
 	deletion := record.LastDeletion
-	return g.Allows(now, record.RevokedSubjects) && (deletion == nil || g.hasLaterGeneration(deletion) || g.IssuedAt.After(deletion.Time))
+	return g.Allows(now, record.RevokedSubjects) && !g.precedesRestore(record.MinTokenClusterID) &&
+		(deletion == nil || g.hasLaterGeneration(deletion) || g.IssuedAt.After(deletion.Time))
+}
+
+// precedesRestore reports whether g is known to be older than the restore that assigned clusterID, which is its time in Unix microseconds.
+func (g Grant) precedesRestore(clusterID uint64) bool {
+	if !g.SignedAt.IsZero() {
+		return g.ClusterID < clusterID
+	}
+	return clusterID != 0 && !g.IssuedAt.IsZero() && g.IssuedAt.Unix() < time.UnixMicro(int64(clusterID)).Unix()
 }
 
 // hasLaterGeneration also needs SignedAt, because a restore can lower the channel's generation before a deletion.
@@ -70,8 +81,9 @@ type playbackClaims struct {
 	Viewer     string `json:"subject,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	// IssuedAt replaces that of RegisteredClaims, which drops a fraction of a second.
-	IssuedAt json.Number `json:"iat,omitempty"`
-	SignedAt int64       `json:"signed_at,omitempty"`
+	IssuedAt  json.Number `json:"iat,omitempty"`
+	SignedAt  int64       `json:"signed_at,omitempty"`
+	ClusterID uint64      `json:"cluster_id,omitempty"`
 }
 
 // GetNotBefore applies notBeforeLeeway. jwt.WithLeeway would also delay the expiry.
@@ -88,7 +100,7 @@ func (s *Secrets) SignGrant(channel string, grant Grant) (string, error) {
 }
 
 func signGrant(secret, channel string, grant Grant) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation, "", max(0, grant.SignedAt.Unix())}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(grant.Expiry)}, grant.Subject, grant.Generation, "", max(0, grant.SignedAt.Unix()), grant.ClusterID}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
 }
 
@@ -121,7 +133,7 @@ func verifyGrant(secrets []string, token, channel string, now time.Time) (Grant,
 	if err := ValidateSubject(claims.Viewer); err != nil {
 		return Grant{}, fmt.Errorf("playback token for channel %s: %w", channel, err)
 	}
-	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation}
+	grant := Grant{Subject: claims.Viewer, Expiry: claims.ExpiresAt.Time, Generation: claims.Generation, ClusterID: claims.ClusterID}
 	if seconds, err := claims.IssuedAt.Float64(); err == nil {
 		grant.IssuedAt = time.UnixMilli(int64(seconds * 1000))
 	}

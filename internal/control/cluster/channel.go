@@ -65,6 +65,10 @@ type Channel struct {
 	StreamKeySuspended bool `json:"stream_key_suspended,omitempty"`
 	// Private channels need a playback token.
 	Private bool `json:"private,omitempty"`
+	// IsPublicAccessSuspended marks a channel that is Private only because a restore cannot tell whether it is still public.
+	IsPublicAccessSuspended bool `json:"public_access_suspended,omitempty"`
+	// MinTokenClusterID voids the playback tokens from before the restore that assigned this cluster ID.
+	MinTokenClusterID uint64 `json:"min_token_cluster_id,omitempty"`
 	// RevokedSubjects, which is sorted, has the subjects whose playback tokens are refused.
 	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
 	// AccessVersion counts the changes of Private and the revocations of subjects. The origin
@@ -149,6 +153,8 @@ type ReplicaSet struct {
 	FormerReplicas map[string]int `json:"former_replicas,omitempty"`
 	// PreviousSession is the last host session of the earlier generations, or 0. It has replaced every older one.
 	PreviousSession uint64 `json:"previous_session,omitempty"`
+	// PreviousShowStartIndex is the ShowStartIndex of the last entry of the earlier generations.
+	PreviousShowStartIndex uint64 `json:"previous_show_start_index,omitempty"`
 	// CreatedAt is the cluster time at which the generation was created.
 	CreatedAt time.Time `json:"created_at"`
 }
@@ -177,8 +183,15 @@ func HashStreamKey(streamKey string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// SetStreamKeyHash replaces the stream key, or revokes it if hash is empty. Either ends a suspension.
-func (c *Channel) SetStreamKeyHash(hash string) { c.StreamKeyHash, c.StreamKeySuspended = hash, false }
+// SetStreamKeyHash replaces the stream key, or revokes it if hash is empty. Either ends its suspension, and a new key also that of public access.
+func (c *Channel) SetStreamKeyHash(hash string) {
+	if c.StreamKeyHash, c.StreamKeySuspended = hash, false; hash != "" && c.IsPublicAccessSuspended {
+		c.SetPrivate(false)
+	}
+}
+
+// SetPrivate sets Private, and ends a suspension of public access.
+func (c *Channel) SetPrivate(isPrivate bool) { c.Private, c.IsPublicAccessSuspended = isPrivate, false }
 
 // HasStreamKey reports whether streamKey is the channel's key, which may be suspended.
 func (c *Channel) HasStreamKey(streamKey string) bool {

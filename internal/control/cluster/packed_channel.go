@@ -21,6 +21,7 @@ const (
 	flagPrivate
 	flagSuspended
 	flagHasDeletion
+	flagPublicAccessSuspended
 )
 
 // nameTable numbers the names of regions and nodes. names only grows, so a copy of it stays valid.
@@ -79,7 +80,10 @@ func takeField[Value any](field *Value) (value Value) {
 // appendChannel appends the packedChannel of channel.
 func (t *nameTable) appendChannel(buffer []byte, channel Channel) []byte {
 	flags, deletion := byte(0), takeField(&channel.LastDeletion)
-	for bit, isSet := range [...]bool{takeField(&channel.Deleted), takeField(&channel.Ended), takeField(&channel.Private), takeField(&channel.StreamKeySuspended), deletion != nil} {
+	for bit, isSet := range [...]bool{
+		takeField(&channel.Deleted), takeField(&channel.Ended), takeField(&channel.Private), takeField(&channel.StreamKeySuspended),
+		deletion != nil, takeField(&channel.IsPublicAccessSuspended),
+	} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -91,8 +95,8 @@ func (t *nameTable) appendChannel(buffer []byte, channel Channel) []byte {
 	}
 	buffer = t.appendName(t.appendName(wire.AppendBytes(buffer, hash), takeField(&channel.Region)), string(takeField(&channel.Release)))
 	for _, value := range [...]uint64{
-		uint64(takeField(&channel.Budget)), uint64(takeField(&channel.Priority)), takeField(&channel.AccessVersion),
-		uint64(takeField(&channel.Generation)), takeField(&channel.ReplicaVersion), takeField(&channel.PreviousSession),
+		uint64(takeField(&channel.Budget)), uint64(takeField(&channel.Priority)), takeField(&channel.AccessVersion), takeField(&channel.MinTokenClusterID),
+		uint64(takeField(&channel.Generation)), takeField(&channel.ReplicaVersion), takeField(&channel.PreviousSession), takeField(&channel.PreviousShowStartIndex),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -126,8 +130,9 @@ func (p packedChannel) unpack(names []string) *Channel {
 		ID: id, Revision: revision, StreamKeyHash: hex.EncodeToString(hash), Region: names[reader.ReadUvarint()], Release: Release(names[reader.ReadUvarint()]),
 		Deleted: flags&flagDeleted != 0, Ended: flags&flagEnded != 0, Private: flags&flagPrivate != 0, StreamKeySuspended: flags&flagSuspended != 0,
 		Budget: time.Duration(reader.ReadUvarint()), Priority: int(reader.ReadUvarint()), AccessVersion: reader.ReadUvarint(),
+		MinTokenClusterID: reader.ReadUvarint(), IsPublicAccessSuspended: flags&flagPublicAccessSuspended != 0,
 		ReplicaSet: ReplicaSet{
-			Generation: uint32(reader.ReadUvarint()), ReplicaVersion: reader.ReadUvarint(), PreviousSession: reader.ReadUvarint(),
+			Generation: uint32(reader.ReadUvarint()), ReplicaVersion: reader.ReadUvarint(), PreviousSession: reader.ReadUvarint(), PreviousShowStartIndex: reader.ReadUvarint(),
 			Replicas: readNames(&reader, names), CreatedAt: readTime(&reader),
 		},
 		EndedAt: readTime(&reader),

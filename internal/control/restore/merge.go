@@ -78,7 +78,10 @@ func isStranded(set *cluster.ReplicaSet, members *cluster.Members) bool {
 
 // mergeWithdrawals gives channel the withdrawals of viewers' access in newer.
 func mergeWithdrawals(channel, newer *cluster.Channel) {
-	channel.Private, channel.AccessVersion = channel.Private || newer.Private, max(channel.AccessVersion, newer.AccessVersion)
+	if newer.Private && (!channel.Private || channel.IsPublicAccessSuspended) {
+		channel.Private, channel.IsPublicAccessSuspended = true, newer.IsPublicAccessSuspended
+	}
+	channel.AccessVersion, channel.MinTokenClusterID = max(channel.AccessVersion, newer.AccessVersion), max(channel.MinTokenClusterID, newer.MinTokenClusterID)
 	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
 }
 
@@ -89,15 +92,40 @@ func mergeEnd(channel, newer *cluster.Channel) {
 	}
 }
 
-// closeDeletedChannel makes channel, which newer shows to be deleted, accept no host and no viewer without a token.
+// closeDeletedChannel makes channel, which newer shows to be deleted, accept no host and no viewer without a token of the cluster with clusterID.
 // It does not stay deleted, because a restore is the only way to get the recordings back after a mistaken deletion.
-func closeDeletedChannel(channel, newer *cluster.Channel, now time.Time) {
+func closeDeletedChannel(channel, newer *cluster.Channel, clusterID uint64, now time.Time) {
 	end := cluster.Channel{Ended: true, EndedAt: now.UTC()}
 	if newer.LastDeletion != nil {
 		end.EndedAt = newer.LastDeletion.Time
 	}
 	mergeEnd(channel, &end)
-	channel.Private, channel.StreamKeySuspended = true, channel.StreamKeyHash != ""
+	channel.SetPrivate(true)
+	channel.StreamKeySuspended, channel.MinTokenClusterID = channel.StreamKeyHash != "", clusterID
+}
+
+// suspendViewerAccess admits to channel, whose withdrawals since the backup are unknown, only the viewers with a token of the cluster with clusterID.
+func suspendViewerAccess(channel *cluster.Channel, clusterID uint64) {
+	channel.IsPublicAccessSuspended = channel.IsPublicAccessSuspended || !channel.Private
+	channel.Private, channel.MinTokenClusterID = true, clusterID
+}
+
+// buildTombstone returns the record of an ID that has no channel after the restore, or nil if latest, its newest record, knows of no deletion.
+// The next channel with the ID then refuses the tokens of the deleted ones.
+func buildTombstone(latest *cluster.Channel, now time.Time) *cluster.Channel {
+	tombstone := *latest
+	switch deletion := latest.LastDeletion; {
+	case latest.Deleted:
+	case latest.IsDeleting:
+		tombstone.Deleted, tombstone.IsDeleting = true, false
+		tombstone.LastDeletion = &cluster.Deletion{Generation: latest.Generation, Time: now.UTC(), Replicas: latest.Replicas}
+	case deletion != nil:
+		tombstone = cluster.Channel{ID: latest.ID, Deleted: true, LastDeletion: deletion, DeletedHistories: latest.DeletedHistories}
+		tombstone.Generation, tombstone.Replicas = deletion.Generation, deletion.Replicas
+	default:
+		return nil
+	}
+	return &tombstone
 }
 
 // raiseReplicaVersions puts each set of channel above the versions that a surviving disk may have seen, because

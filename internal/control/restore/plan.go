@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type Result struct {
 	LastChannelChange time.Time
 	// Channels has the IDs of all restored channels, and SuspendedChannels those whose stream key is suspended.
 	Channels, SuspendedChannels []string
+	// SuspendsViewers reports that public channels are private until they get a stream key, and that earlier playback tokens are void.
+	SuspendsViewers bool
 	// MovedNodes have another address than in the backup. AddedNodes and RemovedNodes are in
 	// only the members file or only the backup. FormerNodes are in the file, but the backup has their removal.
 	MovedNodes, AddedNodes, RemovedNodes, FormerNodes []string
@@ -94,11 +97,13 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	revision := max(in.backup.Revision, in.backup.MembershipRevision, 1) + 1
 	state := newDirectory(cluster.Update{Settings: in.backup.Settings})
 	members, records := cluster.NewMembers(membership), collectRecords(states)
-	var channels []*cluster.Channel
+	// A directory that is as new as the backup tells which access has been withdrawn since.
+	result.SuspendsViewers = !in.keepStreamKeys && !slices.ContainsFunc(in.survivors, func(survivor cluster.Update) bool { return compareStates(survivor, in.backup) >= 0 })
+	channels := map[string]*cluster.Channel{}
 	for _, original := range in.backup.Channels {
 		channel := *original
 		revision = max(revision, channel.Revision+1)
-		if channels = append(channels, &channel); channel.Deleted {
+		if channels[channel.ID] = &channel; channel.Deleted {
 			continue
 		}
 		copies := records[channel.ID]
@@ -108,7 +113,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 			}
 		}
 		if latest := copies[len(copies)-1]; latest.AppearsDeleted() && !channel.IsDeleting || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
-			closeDeletedChannel(&channel, latest.Channel, in.now)
+			closeDeletedChannel(&channel, latest.Channel, result.ClusterID, in.now)
 			result.UndeletedChannels = append(result.UndeletedChannels, channel.ID)
 		} else {
 			mergeEnd(&channel, latest.Channel)
@@ -116,10 +121,23 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		mergeReplicaSets(&channel, copies, members)
 		raiseReplicaVersions(&channel, result.GenerationFloor)
 		channel.StreamKeySuspended = channel.StreamKeySuspended || !in.keepStreamKeys && channel.StreamKeyHash != ""
+		if result.SuspendsViewers {
+			suspendViewerAccess(&channel, result.ClusterID)
+		}
 		result.addChannel(&channel, members)
 	}
+	for id, copies := range records {
+		if latest := copies[len(copies)-1]; compareStates(*latest.state, in.backup) != 0 && (channels[id] == nil || channels[id].Deleted) {
+			if tombstone := buildTombstone(latest.Channel, in.now); tombstone != nil {
+				tombstone.Revision, channels[id] = revision, tombstone
+			}
+		}
+	}
 	state.Apply(cluster.Update{
-		Revision: revision, Membership: &membership, MembershipRevision: revision, Channels: channels,
+		Revision: revision, Membership: &membership, MembershipRevision: revision,
+		Channels: slices.SortedFunc(maps.Values(channels), func(a, b *cluster.Channel) int {
+			return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.ID, b.ID))
+		}),
 		Settings: []cluster.Setting{
 			registry.NewGenerationFloor(result.GenerationFloor, revision),
 			cluster.NewLineageSetting(result.Lineage, revision), cluster.NewAncestorIDsSetting(result.AncestorIDs, revision),

@@ -36,6 +36,10 @@ func (r *Result) FormatReport() string {
 	report.WriteString("\n")
 	writeList("Channels", r.Channels, "")
 	writeList("Suspended stream keys", r.SuspendedChannels, "Hosts are refused until POST /v1/channels/ID/stream-key sets a key.")
+	if r.SuspendsViewers && len(r.Channels) > 0 {
+		report.WriteString("Viewers' access is suspended, because no regional directory is as new as the backup.\n" +
+			"  A public channel is private until it gets a stream key or a PATCH of private. Earlier playback tokens are void.\n")
+	}
 	writeList("Channels that were deleted after the backup, and exist again, ended and private", r.UndeletedChannels,
 		"The API reads their recordings again, as far as the disks still have the parts. Delete them again, or reopen them with PATCH /v1/channels/ID.")
 	writeList("Channels that were created after the backup, and are dropped", r.DroppedChannels, "To keep them, restore from a regional node's directory.v1.json.gz.")
@@ -51,6 +55,8 @@ func (r *Result) FormatReport() string {
 	}
 	if r.HasNewerDirectory {
 		report.WriteString("- Ends, deletions, revocations of subjects and changes to private, if they are later than the regional nodes' directories. Those in them are kept.\n")
+	} else if r.SuspendsViewers {
+		report.WriteString("- Ends, deletions, revocations of subjects and changes to private: do so before a channel gets its stream key.\n")
 	} else {
 		report.WriteString("- Revocations of subjects and changes to private: those viewers have access again. Replacing playback-key voids all tokens.\n" +
 			"- Ends and deletions of channels.\n")

@@ -34,7 +34,7 @@ type Options struct {
 	StateDirectory string
 	// RegionalDirectories are saved directories of surviving regional nodes, besides those under StateDirectory.
 	RegionalDirectories []string
-	// KeepStreamKeys suspends no stream key.
+	// KeepStreamKeys suspends neither stream keys nor viewers' access.
 	KeepStreamKeys bool
 	// AllowRepetition permits the backup of the previous restore.
 	AllowRepetition bool

@@ -20,7 +20,6 @@ import (
 	"github.com/sobel-market/livedge/internal/node/registry"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/node/statefile"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // Each log in testdata was written by the leader of a running cluster of that release. The channel "show" has
@@ -110,6 +109,7 @@ func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 				expected.StreamKeySuspended = slices.Contains(result.SuspendedChannels, expected.ID)
 				if !expected.Deleted {
 					expected.ReplicaVersion += computeVersionStep(result)
+					expected.Private, expected.IsPublicAccessSuspended, expected.MinTokenClusterID = true, !expected.Private, result.ClusterID
 				}
 				require.Equal(t, *expected, state.GetChannelRecord(expected.ID))
 			}
@@ -303,11 +303,4 @@ func TestRestoreOpensNoChannelThatARegionalDirectoryHasClosed(t *testing.T) {
 		require.Equal(t, name != "ended", restored.StreamKeySuspended, name)
 		require.False(t, state.GetChannelRecord("keyless").Ended, name)
 	}
-}
-
-func TestRestoreOpensNoChannelOfWhichNothingNewerIsKnown(t *testing.T) {
-	knownbug.ExpectFailure(t, "SEC-16", func(t *testing.T) {
-		_, state := runRestore(t, newOptions(t, latestBackup))
-		require.True(t, state.GetChannelRecord("show").Private, "the channel may have been deleted or made private since the backup")
-	})
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Tail []*media.IndexRecord
 	// ContinuesShow is true if the generation's first entry may belong to a show of the previous generation.
 	ContinuesShow bool
+	// PreviousShowStartIndex is the ShowStartIndex of that show.
+	PreviousShowStartIndex uint64
 	// HasEarlierShowEnded, if set, reports whether session certainly starts a new show with the generation's first entry.
 	HasEarlierShowEnded func(session uint64) bool
 	// ReconnectWindow is how long a show holds for a silent host.

@@ -114,7 +114,7 @@ func (c *Cutter) findShowStartIndex(index uint64) uint64 {
 	case c.resumedAt.IsZero() && c.options.HasEarlierShowEnded != nil && c.options.HasEarlierShowEnded(c.session.id):
 		return index
 	}
-	return 0
+	return c.options.PreviousShowStartIndex
 }
 
 // findCaptureTime follows the host's capture clock, and moves backward only with a new offset or discontinuity number.

@@ -211,10 +211,10 @@ func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
 
 // startGeneration makes the successor of stream, with this node as a replica.
 func (s *Service) startGeneration(ctx context.Context, stream replication.StreamID) {
-	var session uint64
+	var session, showStartIndex uint64
 	status := s.getStatus(stream)
 	if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
-		session = timeline.FindSession(top)
+		session, showStartIndex = timeline.FindSession(top), top.Entry.ShowStartIndex
 	}
 	updated, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
 		if channel.Generation != stream.Generation || !status.Fenced || getConfig(&channel.ReplicaSet).Version > status.Version {
@@ -242,7 +242,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 		}
 		next := cluster.ReplicaSet{
 			Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC(),
-			PreviousSession: cmp.Or(session, channel.PreviousSession),
+			PreviousSession: cmp.Or(session, channel.PreviousSession), PreviousShowStartIndex: max(showStartIndex, channel.PreviousShowStartIndex),
 		}
 		channel.EarlierSets, channel.ReplicaSet = listReplicaSets(channel), next
 		return nil
