@@ -8,10 +8,20 @@
 | A viewer whom the edge's own congestion had put on audio counted at the audio bitrate, so the edge read as unloaded | Every viewer counts at least at its channel's lowest rendition | `TestViewersWithoutVideoKeepTheirShareOfTheEgress` |
 | The limit was extrapolated from a count with pending joins and a load without them, and was infinite before the first sample | Count and load are of the same viewers. Without any, the joined channel's lowest bitrate gives the limit | `TestCrowdThatPrecedesTheFirstViewerSampleFillsTheEgressOnce` |
 | Viewers who waited for a show were admitted with each poll, and counted until the next sample | They take no capacity, and pass admission when the show starts | `TestViewersWhoWaitForAShowAreAdmittedWhenItStarts` |
+| A viewer with a session counted only until the next sample, although its push response opens a round trip later, and LL-HLS shows after a second | It counts until a push response opens, and after 600 ms as an LL-HLS join | `TestViewersWhoHaveASessionCountBeforeTheirFirstStream`, `TestViewerWithASessionAndAPushResponseCountsOnce` |
 | Chunk headers, about 63 kbit/s for each viewer, were not counted | The node changes to whole parts while they would exceed the egress | `TestChunksEndWhileTheirHeadersExceedTheEgress` |
+
+60 viewers join an edge for 16 within a second, beside an idle site, and watch for about 30 s. The table has the seconds of viewing without video, in one run each on a busy machine:
+
+| | Before | Without the count of sessions | Now |
+|---|--:|--:|--:|
+| LL-HLS, during the show | 1,971 of 2,009 | 273 and 303 | 15 |
+| Push, at the show's start | 1,066 of 1,671 | 142 and 195 | 9 |
+
+The count of sessions must not refuse viewers who only change channels. With LL-HLS viewers who do so every 5 s on a node for 200, its first version refused 41 joins at 139 viewers, against none before. It now subtracts the predicted departures and a backlog of 1.5 s, and refused none in two runs. At 170 viewers it refused 249, against 386 before, but the checker counted 6 of them as too early, against none.
 
 **Rejected.** Counting waiting viewers as present ones lets the audience of a later show displace those of live ones. Counting chunk headers towards the limit refuses viewers that fit with whole parts.
 
-**Cost.** An edge cannot tell a listener who chose audio from one who lost video, so it admits no more listeners than viewers of the lowest rendition. Viewers of an edge that is nearly full of them get whole parts, about 170 ms later.
+**Cost.** A client that requests a session and plays nothing counts as a viewer for 2 to 3 s. An edge cannot tell a listener who chose audio from one who lost video, so it admits no more listeners than viewers of the lowest rendition. Viewers of an edge that is nearly full of them get whole parts, about 170 ms later.
 
 **Limit.** If no neighbour has capacity, viewers who have failed over stay above the limit, since none is disconnected.

@@ -8,7 +8,7 @@
 
 **Fix.** A join counts from its request until a census has covered it. A response that does not get a new entry gets a status.
 
-**Alternatives and limits.** Counting a join only until the next census still admitted 36. A viewer that joins by `session` and then uses LL-HLS still counts only from a census.
+**Alternatives and limits.** Counting a join only until the next census still admitted 36. [LIVE-26](live-26-egress-overrun.md) later added the viewers that join by `session`.
 
 The clients tester, a model, then found refusals at 60% of the capacity while stock viewers changed channels every 3 s: a join counted for three censuses unless the total grew. It now counts only for the share of a census that it missed. That lowered the refusals from 28 of 160 to 21 of 153. Two causes remained. The backlog with which a player starts counted as further viewers, and a viewer who had left counted for up to 1.5 s. Admission now leaves out that backlog, and subtracts the departures that recent censuses predict.
 

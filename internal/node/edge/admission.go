@@ -97,7 +97,8 @@ func (a *admitter) run(ctx context.Context) {
 // update passes a sample with the event loops' lag to the controller.
 func (a *admitter) update(lag httpserver.Lag) {
 	s := a.service
-	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(), StreamingViewerCount: s.countStreamingViewers()}
+	sessionCount := s.sampleSessionJoins()
+	sample := admission.Sample{ViewerCount: s.CountViewers() + s.countPendingJoins(sessionCount), StreamingViewerCount: s.countStreamingViewers()}
 	if sample.ViewerCount > 0 || a.readClock() >= a.machineExpiry {
 		a.machine, a.machineExpiry = a.readMachine(), a.readClock()+idleMachineInterval
 	}

@@ -427,7 +427,7 @@ func TestHLSViewersWhoChangeChannelsAreNotCountedTwice(t *testing.T) {
 	f.isViewerSampleManual.Store(true)
 	f.putParts(15)
 	f.replaceHLSViewers()
-	assert.LessOrEqual(t, f.service.countPendingJoins(), 5, "at most the joins of one viewer sample are pending")
+	assert.LessOrEqual(t, f.service.countPendingJoins(0), 5, "at most the joins of one viewer sample are pending")
 }
 
 func TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond(t *testing.T) {

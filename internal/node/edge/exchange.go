@@ -159,7 +159,7 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 	if e.resource.isEntryPoint() {
 		e.channel.usage.roundTrip.observe(request.MeasureRoundTrip())
 	}
-	e.setWaitingJoin(e.resource == resourceMultivariant || e.resource == resourceAudioOnly)
+	e.setWaitingJoin(e.resource == resourceMultivariant || e.resource == resourceAudioOnly || e.resource == resourceSession && e.join.isAdmitted)
 	e.service.metrics.recordCMCD(request, &e.channel.usage)
 	e.continuity.readRequest(request, e.service.cookies)
 	// Browsers' own players and ffmpeg request a playlist as they do a media file.
@@ -231,7 +231,9 @@ func (e *exchange) checkJoin(request *httpserver.Request, record *cluster.Channe
 	if e.grant.token == string(request.BearerToken) {
 		token = e.selectToken(record)
 	}
-	return e.service.admission.checkJoin(request, record.ID, token)
+	failure := e.service.admission.checkJoin(request, record.ID, token)
+	e.join.isAdmitted = failure == nil
+	return failure
 }
 
 func (e *exchange) isAuthorized(record *cluster.Channel, now time.Time) bool {

@@ -20,6 +20,8 @@ type joinRequest struct {
 	isMeasured bool
 	// awaitsShow is true if the viewer knows that no show was live a moment ago.
 	awaitsShow bool
+	// isAdmitted is true for a new join that has passed admission.
+	isAdmitted bool
 	// deferred is the request for a session whose admission waits for the show, or nil.
 	deferred *httpserver.Request
 }

@@ -97,8 +97,11 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 		session.State = push.StateDegraded
 	}
 	if hasMedia {
-		e.describeMedia(&session, current, now)
+		if e.describeMedia(&session, current, now); e.join.isAdmitted {
+			e.service.sessionJoins.addJoin()
+		}
 	}
+	e.setWaitingJoin(false)
 	e.join.describePath(&session)
 	body := encodeJSON(session)
 	if e.join.isMeasured {

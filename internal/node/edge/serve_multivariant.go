@@ -79,7 +79,7 @@ func (e *exchange) pollMultivariant(output *httpserver.Output, current *view, no
 		playlist.StartDistance = hls.FindStartDistance(entries)
 	}
 	e.continuity.recordResponse(now)
-	e.service.recordJoin(cmp.Or(playlist.StartDistance, segmentReaderBacklog))
+	e.service.recordJoin(joinStartDelay, cmp.Or(playlist.StartDistance, segmentReaderBacklog))
 	e.setWaitingJoin(false)
 	body := playlist.Render()
 	if e.acceptsGzip {

@@ -90,7 +90,9 @@ func (e *exchange) startPush(query []byte) *failure {
 	if request.MaxRendition != 0 && e.join.socket != nil {
 		e.push.adaptive, e.push.adaptiveState.socket = &e.push.adaptiveState, e.join.socket
 	}
-	e.countPushResponse(1)
+	if e.countPushResponse(1); request.Resume && request.Tracks.Contains(media.TrackAudio) {
+		e.service.sessionJoins.removeOldestJoin()
+	}
 	return nil
 }
 

@@ -112,9 +112,10 @@ type Service struct {
 	lastEntryTime atomic.Int64
 	// pushViewers counts those of pushResponses that carry audio.
 	pushResponses, pushViewers atomic.Int64
-	// waitingJoins counts the requests for a multivariant playlist in progress, and
-	// recentJoins those answered since the last viewer sample. Neither have fetched parts that a viewer sample has counted.
+	// waitingJoins counts the admitted requests for a session or a multivariant playlist in progress, and
+	// recentJoins the LL-HLS joins since the last viewer sample. Neither have fetched parts that a viewer sample has counted.
 	waitingJoins, recentJoins atomic.Int64
+	sessionJoins              sessionJoins
 	// recentJoinAbsence sums, over recentJoins, the nanoseconds from the last viewer sample until the viewer fetches parts.
 	recentJoinAbsence atomic.Int64
 	// recentJoinBacklog sums the nanoseconds by which they start behind the live edge.

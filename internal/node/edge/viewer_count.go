@@ -52,11 +52,11 @@ func (s *Service) measureTurnover(hlsViewers int) (next turnover) {
 	return next
 }
 
-// recordJoin counts an answered request for a multivariant playlist, whose viewer starts backlog behind the live edge.
-func (s *Service) recordJoin(backlog time.Duration) {
+// recordJoin counts an LL-HLS viewer who fetches parts from startDelay after now on, backlog behind the live edge.
+func (s *Service) recordJoin(startDelay, backlog time.Duration) {
 	s.recentJoinBacklog.Add(int64(backlog))
 	s.recentJoins.Add(1)
-	s.recentJoinAbsence.Add(int64(min(max(s.now().Sub(s.viewerSample.Load().time), 0), viewerSampleInterval) + joinStartDelay))
+	s.recentJoinAbsence.Add(int64(max(0, min(max(s.now().Sub(s.viewerSample.Load().time), 0), viewerSampleInterval)+startDelay)))
 }
 
 // CountViewers returns the node's push and LL-HLS viewers.
@@ -75,12 +75,12 @@ func (s *Service) countStreamingViewers() (count int) {
 	return count
 }
 
-// countPendingJoins returns the admitted LL-HLS joins that CountViewers does not include yet, less the
+// countPendingJoins returns sessionCount and the admitted LL-HLS joins that CountViewers does not include yet, less the
 // backlog and the departed viewers that it does. LL-HLS has no signal for leaving, so
 // viewers are taken to be replaced at their recent rate.
-func (s *Service) countPendingJoins() int {
+func (s *Service) countPendingJoins(sessionCount int) int {
 	viewerSample := s.viewerSample.Load()
 	departedCount := min(maxViewerSampleAge*viewerSample.replacedCount, float64(viewerSample.presentCount))
-	addedCount := int(s.waitingJoins.Load()+s.recentJoins.Load()) + int(math.Round(viewerSample.uncountedJoins-departedCount))
+	addedCount := sessionCount + int(s.waitingJoins.Load()+s.recentJoins.Load()) + int(math.Round(viewerSample.uncountedJoins-departedCount))
 	return max(0, addedCount) - (viewerSample.hlsViewers - viewerSample.presentCount)
 }
