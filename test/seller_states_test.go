@@ -36,6 +36,9 @@ func TestSellerPageStatesAfterADoubleTapAReloadAndAnOperatorsEnd(t *testing.T) {
 
 	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels/show/end", nil, nil))
 	host.waitForText("#notice", "An operator has ended the show")
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodPatch, "/v1/channels/show", map[string]bool{"ended": false}, nil))
+	host.waitForText("#notice", "The channel is open again")
+	require.NoError(t, running.CallAPI(t.Context(), http.MethodPost, "/v1/channels/show/end", nil, nil))
 	host.open(channel.PublishURL)
 	host.waitForText("#notice", "An operator has ended the show")
 }

@@ -6,6 +6,7 @@ import { loadTabState, saveTabState } from "./tab-state";
 import {
   CHANNEL_NOTICES,
   type ChannelState,
+  describeAcceptedOutcome,
   describeDeviceError,
   describeEventData,
   describeFailure,
@@ -253,7 +254,7 @@ class SellerPage {
     if (videoError) return ["Viewers get no picture from this camera", `Choose another one. Cause: ${videoError}`];
     const state = this.findChannelState();
     if (!this.outcome) return state && CHANNEL_NOTICES[state];
-    const [title, detail] = this.outcome;
+    const [title, detail] = this.poller.status ? describeAcceptedOutcome(this.outcome) : this.outcome;
     return [title, state === "interrupted" ? `Viewers are on hold. ${detail}` : detail];
   }
 

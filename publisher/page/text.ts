@@ -24,6 +24,7 @@ const FAILURES: Record<PublishErrorCode, Notice> = {
 
 /** The reason of a node's refusal after an operator's end, which has the same code as a wrong key. */
 const CHANNEL_ENDED_REASON = "the channel has ended";
+const OPERATOR_END: Notice = ["An operator has ended the show", "This link lets you go live whenever the channel is open."];
 
 /** How long, in ms, a status can report a show as live after its host has left: 2 s of silence, and the poller's interval. */
 const STATE_DELAY = 5000;
@@ -58,10 +59,15 @@ export function describeOutcome(error: unknown, stats: BroadcastStats | undefine
   return [title, `${loss} ${detail}`.trim()];
 }
 
+/** Returns outcome as it reads once a node accepts the key. After an operator's end, that means that the channel was reopened. */
+export function describeAcceptedOutcome([title, detail]: Notice): Notice {
+  if (title !== OPERATOR_END[0]) return [title, detail];
+  return ["The channel is open again", detail.replace(OPERATOR_END[1], "An operator ended your last show.")];
+}
+
 export function describeFailure(error: unknown): Notice {
   const { code, message } = error as { code?: PublishErrorCode; message?: string };
-  if (code === "unauthorized" && message?.includes(CHANNEL_ENDED_REASON))
-    return ["An operator has ended the show", "This link lets you go live whenever the channel is open."];
+  if (code === "unauthorized" && message?.includes(CHANNEL_ENDED_REASON)) return OPERATOR_END;
   const [title, advice] = (code && FAILURES[code]) || FAILURES.closed;
   return [title, `${advice} Cause: ${message ?? String(error)}`];
 }
