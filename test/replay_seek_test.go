@@ -5,16 +5,24 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
-// requireLinkPlays opens the watch page at 9.5 s of a show that x264 has encoded with parameters.
-func requireLinkPlays(t *testing.T, parameters string) {
+// openEndedShow publishes clip as a show, and starts a browser for it.
+func openEndedShow(t *testing.T, clip string) (*browser, client.Show) {
 	runInBrowserSlot(t)
 	running := startIngestCluster(t)
 	channel := createChannel(t, running, "auction", "east")
-	publishClip(t, encodeClip(t, "30", "-t", "16", "-x264-params", parameters), channel.RTMPURLs[0])
+	publishClip(t, clip, channel.RTMPURLs[0])
 	show := waitForShows(t, running, "auction", hasOneEndedShow)[0]
-	tab := startBrowserWithScript(t, onlineScript)
+	return startBrowserWithScript(t, onlineScript), show
+}
+
+// requireLinkPlays opens the watch page at 9.5 s of a show that x264 has encoded with parameters.
+func requireLinkPlays(t *testing.T, parameters string) {
+	tab, show := openEndedShow(t, encodeClip(t, "30", "-t", "16", "-x264-params", parameters))
 	tab.run(chromedp.Navigate(show.WatchURL + "&t=9.5"))
 	tab.waitUntilTrue("video.currentTime > 10.5")
 	// The seeks are into buffered media and out of it, and to both ends of a segment.
@@ -32,4 +40,13 @@ func TestReplayWithOpenGOPsPlaysFromALink(t *testing.T) {
 
 func TestReplayWithIntraRefreshPlaysFromALink(t *testing.T) {
 	requireLinkPlays(t, "intra-refresh=1:bframes=0")
+}
+
+// Three segments in a row have no keyframe.
+func TestReplayWithDistantKeyframesPlaysFromALink(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
+		tab, show := openEndedShow(t, encodeClip(t, "30", "-t", "34", "-g", "3000", "-sc_threshold", "0", "-force_key_frames", "5,31"))
+		tab.run(chromedp.Navigate(show.WatchURL + "&t=25"))
+		tab.waitUntilTrue("video.currentTime > 26 && video.currentTime < 30")
+	})
 }

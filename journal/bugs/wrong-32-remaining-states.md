@@ -8,10 +8,10 @@
 | `livedge status` exited 0 after a replica's removal without a spare | `GET /v1/nodes` has `channels_missing_copies`, and the command fails on it | It also fails during that repair | `TestDeadRegionalNodeCanBeRemovedWithoutASpare`, for the field |
 | An `/end` from a clock that was ahead ended a later show | The reopening lowers its time | None | `TestReopeningCorrectsAnEndFromAClockThatWasAhead` |
 | The clock was still ahead at the reopening | The origin of a running show clears an end that is in the future, which nodes ignored until then anyway. Lowering it would have disconnected RTMP encoders, which take any other time for a new end | One commit. It needs the registry before cluster time reaches that end | `TestEndAndReopeningByAClockThatWasAheadEndNoLaterShow`, on real processes. The expected failure of that name asked one function for what only the record can know |
+| The seller's page reported an operator's end after the reopening | Once its status request is accepted again, it says that the channel is open | None | `TestSellerPageStatesAfterADoubleTapAReloadAndAnOperatorsEnd` |
 | The browser's own full screen showed no bids | The newest three are captions there. The code for iPhones was not run | None | `TestPagesShowThumbnailsAndPlayAReplayWithItsBids` |
 
 **Not changed.**
 
 - A lone replica cannot know whether the other two continue the show, so `channel.unavailable` needs the registry's quorum.
 - Viewers play media that is under 4 s late, which is how `live` is defined.
-- A stopped seller's page has no connection. Its notice states the past end, and that the link works whenever the channel is open.
