@@ -21,6 +21,6 @@ The origin's sum may exceed that of its latest entry by only 15 s. A reader that
 
 **Cost.** An entry has one more field, which earlier releases skip: their range exports lack frames that were over 6 minutes late. A host or gateway can hold its memory, and `Finish` can wait, for 65 minutes instead of 5, also on full disks. An origin of 5237dcef discards such frames after they are sent.
 
-**Limits.** After a show's end, a pause of over 15 s between two records counts only in part. A new generation forgets the sum. An outage of the host itself still counts in full.
+**Limits.** After a show's end, a pause of over 15 s between two records counted only in part, until [LOSS-47](loss-47-live-video-on-full-disks.md). A new generation forgets the sum. An outage of the host itself still counts in full.
 
 **Tests.** `TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge` runs the real publisher, cutter and export, with "a backlog does not age while it waits for credit" for the browser and `TestShowStaysOpenForTheBacklogDelay`. `TestMinuteOfEveryHostsBacklogIsSavedInTimeAt80PercentLoad` was the expected failure. Its limit was the hosts' 5 minutes, and is now their hour. `TestPartsThatAreSavedWithinTheBacklogDelayAreArchived` covers the archive.

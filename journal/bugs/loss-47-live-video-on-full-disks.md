@@ -7,9 +7,10 @@
 **Fix.**
 - A node with a full disk takes no video live, as one without CPU time does. Its hosts keep the video, and its entries and states say so.
 - For video that an origin has taken and cannot save, as when only its followers are full: both publishers stop the age once they have sent everything, and the origin adds the age of its oldest unsaved slot beyond 4 minutes to the delay that entries state.
+- After a show's end no entry stated the growing delay, so the origin counted only 15 s of it and then discarded the backlog. It now writes an empty entry that states twice the delay whenever that has reached its limit, seven times in an hour.
 
 Stopping the age whenever the oldest frame had been sent was rejected. On a slow uplink that frame can belong to an incomplete part, and the host would then spend the uplink on frames that the origin discards.
 
-**Cost.** A host can hold its memory, and `Finish` can wait, for 65 minutes in this case too. If only the followers' disks are full, the show still reads `live`.
+**Cost.** A host can hold its memory, and `Finish` can wait, for 65 minutes in this case too. A range of such a show is final up to twice as late. If only the followers' disks are full, the show still reads `live`.
 
-**Tests.** `TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge/full_disks_take_live_video`, "frames do not age while the origin has them and cannot save them", `TestShowIsDegradedWhileEveryDiskRefusesVideo`.
+**Tests.** Five new cases of `TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge`, "frames do not age while the origin has them and cannot save them", `TestShowIsDegradedWhileEveryDiskRefusesVideo`.

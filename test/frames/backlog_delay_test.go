@@ -25,11 +25,15 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 		// staysLive leaves out the outage, so that the host never asks for credit.
 		staysLive bool
 	}{
-		"slow credit after the show":     {showDuration: 80 * time.Second},
-		"slow credit for shed video":     {showDuration: 8 * time.Minute, isShed: true},
-		"full disks":                     {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
-		"full disks take live video":     {showDuration: 10 * time.Minute, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
-		"no credit, and then a failover": {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
+		"slow credit after the show":                    {showDuration: 80 * time.Second},
+		"slow credit for shed video":                    {showDuration: 8 * time.Minute, isShed: true},
+		"full disks":                                    {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
+		"full disks take live video":                    {showDuration: 10 * time.Minute, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
+		"full disks after the show":                     {showDuration: 95 * time.Second, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
+		"no credit after the show":                      {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute},
+		"no credit for shed video after the show":       {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true},
+		"no credit after the show, and then a failover": {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true, failoverTime: 470 * time.Second},
+		"no credit, and then a failover":                {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -32,6 +32,8 @@ type backlog struct {
 	// delay is how long hosts have waited for credit, most recently at waitedAt.
 	delay    time.Duration
 	waitedAt time.Time
+	// announcedDelay is the least delay that the next entry states.
+	announcedDelay time.Duration
 }
 
 func (b *backlog) hasFrames() bool { return b.queuedBytes > 0 }

@@ -41,6 +41,17 @@ func (c *Cutter) noteUnsavedSlots(now time.Time) {
 	}
 }
 
+// stateBacklogDelay writes an empty carrier when the delay, after a show, has reached what the last entry allows.
+// The carrier states twice that delay, so a wait of an hour takes seven of them.
+func (c *Cutter) stateBacklogDelay(now time.Time) {
+	if c.last == nil || c.backlog.delay < c.last.BacklogDelay+maxUnstatedDelay {
+		return
+	}
+	c.backlog.announcedDelay = min(2*c.backlog.delay, media.MaxBacklogDelay)
+	c.writeCarrier(now)
+	c.backlog.announcedDelay = 0
+}
+
 // expireBacklogDelay runs before session.expire. It ends the delay once no host has waited for a resendWindow.
 // Until then, it makes the frames of each part that is incomplete after a resendWindow late, because its headers take memory.
 func (c *Cutter) expireBacklogDelay(now time.Time) {

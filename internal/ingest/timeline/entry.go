@@ -96,7 +96,7 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 	if c.options.GetAccessVersion != nil {
 		entry.AccessVersion = c.options.GetAccessVersion()
 	}
-	entry.BacklogDelay = c.backlog.delay.Truncate(time.Second)
+	entry.BacklogDelay = max(c.backlog.delay, c.backlog.announcedDelay).Truncate(time.Second)
 	entry.IsHandoverDue = c.options.IsHandoverDue != nil && c.options.IsHandoverDue()
 	if tracks := entry.ListHostTracks(); c.options.CountLiveRenditions != nil && len(tracks) > 0 {
 		lowest := tracks[len(tracks)-1].Track

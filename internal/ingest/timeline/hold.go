@@ -120,6 +120,7 @@ func (c *Cutter) endShow(now time.Time) {
 func (c *Cutter) carryBacklog(now time.Time) {
 	switch finish := c.session.finish; {
 	case !c.backlog.hasFrames():
+		c.stateBacklogDelay(now)
 	case c.last == nil && (finish == nil || !finish.EndShow):
 		c.openShow(now)
 	case !now.Before(c.backlog.carrierDueAt):
