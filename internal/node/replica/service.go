@@ -82,6 +82,7 @@ type Service struct {
 	// readCPUTime and readBusyTime return the fields of replication.NodeState, and busyTime is the last result of measureBusyTime.
 	readCPUTime, readBusyTime func() time.Duration
 	busyTime                  time.Duration
+	quota                     quotaReader
 	// videoCutoff has the bits of the machine's Cutoff, which every host's connection reads.
 	videoCutoff atomic.Uint64
 	// batchedShare has the bits of the machine's GetBatchedShare.
@@ -263,6 +264,7 @@ func (s *Service) tickMachine() {
 		Leaving: s.isLeaving(), DelaysHandovers: s.updateHandoverDelay(), DiskFull: health.Full, DiskBehind: health.BacklogBytes > 0,
 		RefusesChunks: s.refusesChunks, EntryLag: health.IndexLag, VideoLag: health.MediaLag, Lag: s.getLag(s.env.Self.Name),
 		Starvation: s.env.Transport.GetStarvation(), CPUTime: cpuTime, BusyTime: busyTime, Cores: cmp.Or(self.Capacity.CPUCores, float64(threads.GetLimit())),
+		Quota: s.quota.readCores(time.Now()),
 	})
 	s.machine.Tick(time.Since(s.startedAt))
 	s.background.limiter.SetLimit(rate.Limit(s.machine.GetTransferRate()))

@@ -24,7 +24,7 @@ const (
 
 // cpuMeter relates a node's CPU time to the parts that it handles, so that no cost depends on the kind of machine.
 type cpuMeter struct {
-	// coreShare is the share of NodeState.Cores in use, and busyShare the growth of NodeState.BusyTime.
+	// coreShare is the share of NodeState.getCores in use, and busyShare the growth of NodeState.BusyTime.
 	coreShare, busyShare float64
 	// utilization is the larger of those, and reservedLoad the cost of origins that getLoad lacks so far.
 	utilization, reservedLoad float64
@@ -84,7 +84,7 @@ func (c *cpuMeter) update(node *NodeState, elapsed time.Duration) {
 	weight := getWeight(elapsed, cpuSmoothing)
 	addSample := func(average *float64, amount float64) { *average += weight * (amount/elapsed.Seconds() - *average) }
 	if node.Cores > 0 {
-		addSample(&c.coreShare, (node.CPUTime-c.cpuTime).Seconds()/node.Cores)
+		addSample(&c.coreShare, (node.CPUTime-c.cpuTime).Seconds()/node.getCores())
 	}
 	addSample(&c.busyShare, (node.BusyTime - c.busyTime).Seconds())
 	c.utilization = max(c.coreShare, c.busyShare)

@@ -53,6 +53,8 @@ type NodeState struct {
 	// CPUTime is the total that the process has used, and Cores what it may use. With 0 Cores, only Lag shows a shortage.
 	CPUTime time.Duration
 	Cores   float64
+	// Quota, unless 0, is the cores to which the kernel limits the process.
+	Quota float64
 	// BusyTime is the total for which the busiest stage that runs on one thread has been at work.
 	BusyTime time.Duration
 }
@@ -93,6 +95,7 @@ func newLoadState() loadState {
 // SetNode updates the state of this node. It takes effect at the next Tick.
 func (m *Machine) SetNode(state NodeState) {
 	m.observeStarvation(state.Starvation)
+	m.observeQuota(&state)
 	m.node = state
 }
 
@@ -121,10 +124,7 @@ func (m *Machine) updateLoad() {
 	m.updateOverloadShare(elapsed)
 	// The lag of a saturated node falls as its peers send less, and their backlog takes any CPU time that becomes free.
 	if m.isBusy() && (m.isOverloaded() || m.isSaturated()) {
-		if !m.isSaturated() {
-			m.saturatedAt = m.now
-		}
-		m.saturatedUntil = m.now + saturationMemory
+		m.markSaturated()
 		m.shed(m.node.Lag, elapsed)
 		m.cpu.capacity = m.cpu.coreShare
 	} else {
@@ -134,6 +134,13 @@ func (m *Machine) updateLoad() {
 	m.updateStreamingShare(elapsed)
 	m.updateBatchedShare(elapsed)
 	m.updateRepairRate(elapsed)
+}
+
+func (m *Machine) markSaturated() {
+	if !m.isSaturated() {
+		m.saturatedAt = m.now
+	}
+	m.saturatedUntil = m.now + saturationMemory
 }
 
 func (m *Machine) updateOverloadShare(elapsed time.Duration) {

@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/system/cgroup"
 )
 
 const (
-	cgroupRoot = "/sys/fs/cgroup"
 	// cpuPeriod is short, so that a throttled process is slow and not paused.
 	cpuPeriod = 20 * time.Millisecond
 	// minCPUQuota is the least that the kernel accepts.
@@ -50,23 +50,13 @@ func limitCPU(target *process, cores float64, paused *atomic.Bool) (release func
 // enterCgroup moves pid into a new child of the launcher's cgroup. The settings
 // for each cgroup version are file names, each followed by its value.
 func enterCgroup(controller string, pid int, version1, version2 []string) (release func(), err error) {
-	content, err := os.ReadFile("/proc/self/cgroup")
+	parent, version, err := cgroup.FindDirectory(controller)
 	if err != nil {
 		return nil, err
 	}
-	var parent string
-	var settings []string
-	for line := range strings.Lines(string(content)) {
-		switch fields := strings.SplitN(strings.TrimSpace(line), ":", 3); {
-		case len(fields) < 3:
-		case slices.Contains(strings.Split(fields[1], ","), controller):
-			parent, settings = filepath.Join(cgroupRoot, controller, fields[2]), version1
-		case fields[1] == "" && parent == "":
-			parent, settings = filepath.Join(cgroupRoot, fields[2]), version2
-		}
-	}
-	if parent == "" {
-		return nil, fmt.Errorf("no cgroup hierarchy has the controller %q", controller)
+	settings := version2
+	if version == 1 {
+		settings = version1
 	}
 	directory := filepath.Join(parent, fmt.Sprintf("livedge-%s-%d", controller, pid))
 	if err := os.Mkdir(directory, 0o755); err != nil {
