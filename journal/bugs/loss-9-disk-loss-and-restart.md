@@ -77,10 +77,11 @@ The list of unconfirmed slots is not stored, so after a restart a replica treats
 
 The mark was only a warning. Of the two promises that exclude each other, the one that is given up is availability with two replicas down, which is beyond the fault model, and ends when either returns or is replaced.
 
-**Fix.** A replica serves an entry, and the parts of its index, only once it knows that another disk marks that entry or a later one. Such a mark and the origin's tentative chain restore the entries before it. Three things keep this from failing as the earlier attempts did:
+**Fix.** A replica serves an entry, and the parts of its index, only once it knows that another disk marks that entry or a later one. Such a mark and the origin's tentative chain restore the entries before it. Four things keep this from failing as the earlier attempts did:
 
 - Only entries need the second mark. Video outlasts a seal, so a full third disk still withholds none for good.
 - A restart forgets only the last 40 entries. Any peer's answer to the catch-up confirms them, and otherwise the replica asks a peer to copy its last entry. That also works while both survivors of a site loss are catching up.
+- The requested copy of an entry has the priority of audio, and a later entry's mark confirms it too. The first version waited for a copy in the background, and withheld an acknowledged entry behind a capped link after the loss of one site (`TestEntryOnOneDiskIsServedAfterTheOriginsLossWhileTheThirdReplicaIsSlow`).
 - A reader no longer takes two answers of "absent" for final while a third replica withholds the slot. That was why the data directories of earlier releases could not be read.
 
 | Option, rejected by reasoning | Why not |

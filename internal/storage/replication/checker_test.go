@@ -72,15 +72,15 @@ func (s *simulation) checkAnnouncement(node *simulatedNode, record *Record) {
 	s.hasProgressAfterFaults = s.hasProgressAfterFaults || record.IsEntry() && part.at > faultPeriod+3*time.Second
 }
 
-// noteServedEntry counts the last entry that node would give to a reader as confirmed.
-func (s *simulation) noteServedEntry(node *simulatedNode) {
+// noteServedEntries counts the recent entries that node would give to a reader as confirmed.
+func (s *simulation) noteServedEntries(node *simulatedNode) {
 	if node.machine == nil || node.machine.streams[simulatedStream] == nil {
 		return
 	}
-	for _, record := range slices.Backward(node.machine.streams[simulatedStream].log.recent) {
-		if node.isServing(record.Slot) {
+	recent := node.machine.streams[simulatedStream].log.recent
+	for _, record := range recent[max(len(recent)-6, 0):] {
+		if !s.confirmed[record.Slot] && node.isServing(record.Slot) {
 			s.confirmed[record.Slot], s.saved[record.Slot] = true, cmp.Or(s.saved[record.Slot], record.Hash)
-			return
 		}
 	}
 }

@@ -110,6 +110,16 @@ func (s *stream) handleMarked(from *peer, message *Message) {
 	}
 }
 
+// sendRecentEntry answers a request for a second copy if slot is a recent entry. Readers wait for it, so it does not yield to video.
+func (s *stream) sendRecentEntry(to *peer, slot Slot) bool {
+	position := slices.IndexFunc(s.log.recent, func(record Record) bool { return record.Slot == slot })
+	if position < 0 || !s.log.isSaved(slot) {
+		return false
+	}
+	s.send(to, Message{kind: typeCopy, Priority: PriorityEntry, flags: flagForward, slot: slot, Records: []Record{s.log.recent[position]}})
+	return true
+}
+
 // reportSavedElsewhere reports a slot that both peers have marked while it waits
 // for this node's disk, so that a slow disk does not hold up the relays.
 func (s *stream) reportSavedElsewhere(slot Slot) {
@@ -179,14 +189,14 @@ func (m *Machine) IsProvisional(id StreamID, slot Slot) bool {
 }
 
 // IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A seal discards a tentative
-// entry with its parts, so those wait for the entry's second mark however long it takes. The frames of a tentative
-// part outlast a seal, so its own wait ends if no peer answers, or if the one that does has not copied it on request.
+// entry with its parts, so those wait for a second mark of that entry or a later one, however long it takes. The frames of any other
+// slot outlast a seal, so its wait ends if no peer answers, or if the one that does has not copied it on request.
 func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	s := m.streams[id]
 	if s == nil {
 		return false
 	}
-	if entry := (Slot{Index: slot.Index}); m.IsUnconfirmed(id, entry) || slot.Index >= s.confirmedEnd && (slot == entry || s.log.isSaved(entry)) {
+	if entry := (Slot{Index: slot.Index}); slot.Index >= s.confirmedEnd && (slot == entry || s.log.isSaved(entry)) {
 		return true
 	}
 	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed.get(slot).copyRequestCount < 2

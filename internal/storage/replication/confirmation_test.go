@@ -131,3 +131,18 @@ func TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull(t *t
 	s.advance(5 * time.Second)
 	require.True(t, s.findNode("b").isServing(slot))
 }
+
+func TestEntryOnOneDiskIsServedAfterTheOriginsLossWhileTheThirdReplicaIsSlow(t *testing.T) {
+	for name, slowDown := range map[string]func(*simulation){
+		"capped links": func(s *simulation) { s.capLinksTo("c", time.Hour) },
+		"stalled disk": func(s *simulation) { s.findNode("c").slowUntil = s.now + 4*time.Second },
+	} {
+		s := startQuietStream(t)
+		slot := s.saveEntryOnOneDisk()
+		s.findNode("a").crash(time.Hour)
+		slowDown(s)
+		s.advance(8 * time.Second)
+		require.True(t, s.findNode("c").hasSavedCopy(slot), "%s: the last entry of a show has no later one that confirms it", name)
+		require.True(t, s.findNode("b").isServing(slot), name)
+	}
+}

@@ -367,7 +367,9 @@ func (s *stream) mayArriveLive(slot Slot) bool {
 
 func (s *stream) handleFetch(from *peer, message *Message) {
 	for _, slot := range message.slots[:min(len(message.slots), fetchBatchSize)] {
-		s.sendCopy(from, slot, message.nonce)
+		if message.nonce != 0 || !s.sendRecentEntry(from, slot) {
+			s.sendCopy(from, slot, message.nonce)
+		}
 	}
 }
 

@@ -211,7 +211,7 @@ func (s *simulation) advance(duration time.Duration) {
 		s.now = tickAt
 		for _, node := range s.nodes {
 			node.tick(s.now%partInterval == 0)
-			s.noteServedEntry(node)
+			s.noteServedEntries(node)
 		}
 		s.updateLoss()
 	}
