@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/host"
@@ -79,4 +83,46 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 		require.Equal(t, final.SHA256, api.waitForManifest(path+"json"+parameters, func(recording.Manifest) bool { return true }).SHA256)
 		require.Equal(t, final.SHA256, fmt.Sprintf("%x", sha256.Sum256(api.call(http.StatusOK, path+"mp4"+parameters, ""))))
 	}
+}
+
+func TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain(t *testing.T) {
+	t.Parallel()
+	const follower = "west-regional-0"
+	api := newAPIClient(t, startCluster(t, launcher.Options{
+		Archive: "file://" + t.TempDir(), ConfigureNode: func(_ cluster.Node, node *config.Node) { node.Retention = 10 * time.Second },
+	}))
+	publisher := startHost(t, api.Cluster, createChannel(t, api.Cluster, "auction", "east"), endShowOnStop)
+	var chunkCount atomic.Int64
+	viewer, err := client.NewViewer(client.ViewerOptions{
+		EdgeURLs: []string{api.InSite("west-1")[0].HTTPURL}, Channel: "auction", Trace: client.ViewerTrace{OnChunk: func(client.ViewerChunk) { chunkCount.Add(1) }},
+	})
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { _ = viewer.Run(t.Context()) }) // The show's end or the test's ends it.
+	t.Cleanup(running.Wait)
+	require.Eventually(t, func() bool { return chunkCount.Load() > 100 }, time.Minute, time.Millisecond)
+	require.NoError(t, api.Kill(t.Context(), follower))
+	killedAt := time.Now()
+	const path = "GET /v1/channels/auction/recording.json"
+	api.waitForManifest(path, func(manifest recording.Manifest) bool { return manifest.To.After(killedAt.Add(2 * time.Second)) })
+	require.NoError(t, publisher.stop())
+	last := api.waitForManifest(path, func(recording.Manifest) bool { return true }).Parts
+	lastIndex := last[len(last)-1].Index
+	waitUntil(t, 2*time.Minute, func() error {
+		if status, _ := api.send(fmt.Sprint("GET /v1/channels/auction/parts/audio/", lastIndex), ""); status != http.StatusNotFound {
+			return fmt.Errorf("part %d has not expired: status %d", lastIndex, status)
+		}
+		return nil
+	})
+
+	node, _ := api.FindNode(follower)
+	earlierLog, err := os.ReadFile(node.LogFile)
+	require.NoError(t, err)
+	require.NoError(t, api.Restart(t.Context(), follower, ""))
+	require.NoError(t, api.WaitUntilReady(t.Context(), follower))
+	// The node offers its chunks within a few seconds. Nothing signals that it has none to offer.
+	time.Sleep(8 * time.Second)
+	log, err := os.ReadFile(node.LogFile)
+	require.NoError(t, err)
+	require.NotContains(t, string(log[len(earlierLog):]), "streamed frames")
 }

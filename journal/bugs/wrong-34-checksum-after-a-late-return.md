@@ -41,3 +41,9 @@ The parameter left two faults. The same URL still changed. And the returning nod
 **Cost.** One round trip to the replicas for each export of a range that is over, up to 1 s if one has just failed, and one registry write for each such range during a node's loss. A record grows by at most 32 KiB. A node of 5237dcef ignores the versions, drops them if it rewrites the record, and refuses a field with `end`. A restore has the versions of its backup.
 
 **Tests.** `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart` is now a test on real processes. `TestAbsentPartsRepeatAnExportAfterTheyAreSaved` also adds entries.
+
+## A returning node saved archived frames again
+
+The core tester, a model, found that a node which returns after `retention` changed a final checksum without any lost frame, and had `show.archived` posted again. Its chunk log still had frames whose entries had expired everywhere, so neither it nor the origin knew that they were saved.
+
+A node now looks up such chunks in the archive before it offers them. If the archive cannot be read for 30 s after the node's start, it offers them anyway, since a duplicate is better than a loss. An origin that a host starts in those seconds can still fetch them. `TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain` and `TestChunkIsSavedOnlyIfEachOfItsFramesCanBeRead`.

@@ -132,7 +132,7 @@ func New(env *service.Environment, replicas *replica.Service) (*Service, error) 
 	}
 	s.repair = newArchiveRepair(s.archive, replicas)
 	replicas.OnOrigin(s.runOrigin)
-	replicas.SetFrameSaver(s.saveFrames)
+	replicas.SetFrameSaver(s.newFrameSaver())
 	transport.Serve(env.Transport, methodSaveFrames, s.serveSaveFrames)
 	transport.Serve(env.Transport, methodListOutageFrames, s.serveListOutageFrames)
 	transport.Serve(env.Transport, methodHasUnsavedFrames, s.serveHasUnsavedFrames)
