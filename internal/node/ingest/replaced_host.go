@@ -3,11 +3,11 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/ingest/timeline"
-	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 )
 
@@ -17,21 +17,18 @@ type replacedLane struct {
 	isResumed bool
 }
 
-// findReplacementTime returns the capture time of the first live frames of a later session than session, or the current time.
-// The holds before them have that session too, but can cover time from before its start.
-func (s *Service) findReplacementTime(ctx context.Context, channel string, session uint64) (time.Time, error) {
+// findReplacementTime returns the capture time from which a later session than session has the channel, or the current time if none has an entry yet.
+func (s *Service) findReplacementTime(ctx context.Context, record *cluster.Channel, session uint64) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, originCallTimeout)
 	defer cancel()
 	now := s.env.Transport.Now()
-	// No frame from before this scan can be saved.
-	for record, err := range s.reader.ScanIndex(ctx, channel, now.Add(-min(now.Sub(media.GetSessionStart(session)), media.BacklogReach)), time.Time{}) {
-		if err != nil {
-			return time.Time{}, fmt.Errorf("find the successor of session %d of channel %s: %w", session, channel, err)
-		} else if successor := record.FindSession(); successor > session && !record.Entry.Hold {
-			return slices.MaxFunc([]time.Time{record.Entry.CaptureTime, media.GetSessionStart(successor)}, time.Time.Compare), nil
-		}
+	replacedAt, err := shows.FindReplacementTime(ctx, s.env, record, session)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("find the successor of session %d of channel %s: %w", session, record.ID, err)
+	} else if replacedAt.IsZero() {
+		return now, nil
 	}
-	return now, nil
+	return replacedAt, nil
 }
 
 // startReplacedLane handles a Start with IsReplaced.
@@ -42,7 +39,7 @@ func (c *channel) startReplacedLane(ctx context.Context, host *connection, start
 	}
 	var replacedAt time.Time
 	if host.hello.Lane == publish.LaneVideo {
-		if replacedAt, err = c.service.findReplacementTime(ctx, c.id, start.Session); err != nil {
+		if replacedAt, err = c.service.findReplacementTime(ctx, record, start.Session); err != nil {
 			c.service.env.Logger.Warn("a replaced host must connect again to send its backlog", "error", err)
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/control/config"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 )
@@ -74,5 +75,31 @@ func TestHostThatIsReplacedInAFailoverSavesItsBacklog(t *testing.T) {
 	require.ErrorIs(t, f.waitForHost(older), client.ErrReplaced)
 	for track, savedCount := range older.publisher.Load().Stats().SavedFrames {
 		require.GreaterOrEqual(t, savedCount, writtenBeforeReplacement[track])
+	}
+}
+
+func TestReplacedHostThatReturnsAfterItsSuccessorHasExpiredSavesNoLaterFrame(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Retention = 10 * time.Second })
+	uplink := emulator.NewLastMile(emulator.Profile{})
+	older := f.startHost(func(options *host.Options) { options.Publisher.Dial = uplink.DialContext })
+	f.waitForParts(3)
+	uplink.SetProfile(emulator.Profile{Conditions: emulator.Conditions{Partition: true}})
+	f.waitUntil(func() bool { return f.getStatus().State == StateReconnecting })
+	writtenBeforeReplacement := older.publisher.Load().Stats().WrittenFrames
+	f.startHost(skipDrain)
+	f.waitUntil(func() bool { return f.getStatus().State == StateLive })
+	f.waitForParts(5)
+	writtenAfterReplacement, replacedBy := older.publisher.Load().Stats().WrittenFrames, f.getTime()
+	require.Eventually(t, func() bool {
+		for record, err := range f.reader.ScanIndex(t.Context(), testChannel, time.Time{}, time.Time{}) {
+			return err == nil && record.Entry.CaptureTime.After(replacedBy.Add(time.Second))
+		}
+		return false
+	}, 3*testTimeout, 100*time.Millisecond)
+	uplink.SetProfile(emulator.Profile{})
+	require.ErrorIs(t, f.waitForHost(older), client.ErrReplaced)
+	for track, savedCount := range older.publisher.Load().Stats().SavedFrames {
+		require.GreaterOrEqual(t, savedCount, writtenBeforeReplacement[track])
+		require.LessOrEqual(t, savedCount, writtenAfterReplacement[track], "frames from the next host's time are saved")
 	}
 }

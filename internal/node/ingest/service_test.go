@@ -25,6 +25,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/protocol/publish"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
@@ -106,6 +107,8 @@ func (f *fixture) startServices(node *servicetest.Node) *Service {
 	require.NoError(f, err)
 	hosts, err := New(node.Environment, replicas)
 	require.NoError(f, err)
+	catalogs, err := shows.New(node.Environment, replicas)
+	require.NoError(f, err)
 	replicas.IgnoreTestLoad(func(name string) bool { _, isRunning := f.replicas.Load(name); return isRunning })
 	observer := &chunkObserver{}
 	replicas.Observe(observer)
@@ -117,6 +120,7 @@ func (f *fixture) startServices(node *servicetest.Node) *Service {
 	})
 	f.services.Store(node.Self.Name, hosts)
 	node.Run(hosts.Run)
+	node.Run(catalogs.Run)
 	return hosts
 }
 

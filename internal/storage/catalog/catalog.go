@@ -39,6 +39,8 @@ type Catalog struct {
 	Shows []*Show `json:"shows,omitempty"`
 	// RecentEvents has the entries with events of the last recording.EventIDLifetime, in the order of the log.
 	RecentEvents []EntryEvents `json:"recent_events,omitempty"`
+	// Takeovers has the sessions of the last takeoverLifetime and the one before them, in the order of the log.
+	Takeovers []Takeover `json:"takeovers,omitempty"`
 }
 
 // Position orders the copies of a catalog.
@@ -136,6 +138,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 		return nil
 	}
 	c.NextIndex, c.BacklogDelay = entry.Index+1, entry.BacklogDelay
+	c.addTakeover(record)
 	runs, err := ListRuns(record)
 	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return c.isOfRestoredShow(&run) })
 	for index := range runs {
