@@ -12,4 +12,4 @@
 
 **Cost.** An LL-HLS viewer whose maximum is below every rendition makes one more request every 1.5 s.
 
-**Not examined.** After a region's cap, a few LL-HLS viewers had no video for up to 70 s.
+**Open, and without a test.** After a region's cap, five LL-HLS viewers in three runs on separate machines had no video for up to 70 s. One run with 700 of them and three caps did not reproduce it.

@@ -1,6 +1,6 @@
-# SEC-15: unread responses of `standard_http_server`, and requests that claim to reconnect
+# SEC-15: what one client can make a node hold, and requests that claim to reconnect
 
-**Found by** the developer of [SEC-8](sec-8-requests-without-a-token.md), a model, as the limits of that fix.
+**Found by** the developers of [SEC-8](sec-8-requests-without-a-token.md) and [SEC-10](sec-10-one-key-takes-a-node.md), models, as the limits of those fixes.
 
 ## Unread responses
 
@@ -13,6 +13,20 @@
 **Cost.** The first polls of one connection's responses take a mutex. It was not measured.
 
 **Tests.** `TestStandardServerBoundsUnreadPrivateResponses`, `TestStandardServerRefusesLongTargetsOfWaitingRequests`.
+
+## Incomplete frames
+
+**How it showed.** By reading: each of a channel's 16 native connections could start five frames of 4 MiB.
+
+**Fix.** The connections of a channel share 40 MiB, which fits two hosts with the largest frames. One that starts a frame beyond that is closed without a refusal, so a host connects again.
+
+**Cost.** Two atomic additions for each frame of several fragments. A client with the stream key that holds the whole budget keeps the host's video out, as it could by replacing the host.
+
+**Tests.** `TestIncompleteFramesOfAChannelAreBoundedAndReleased`, `TestFrameBudgetHoldsOnlyIncompleteFrames`.
+
+## Open: the rate of handshakes
+
+A TLS handshake precedes the stream key and the URL, so only a limit by address could refuse it, and viewers behind one NAT share that. Nothing was tried.
 
 ## Open: `from=` bypasses admission
 

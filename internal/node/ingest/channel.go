@@ -27,6 +27,7 @@ type channel struct {
 	service        *Service
 	id             string
 	referenceCount int
+	frameBudget    publish.FrameBudget
 
 	mutex       sync.Mutex // guards the fields below
 	connections map[*connection]struct{}

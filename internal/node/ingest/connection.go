@@ -98,6 +98,7 @@ func (s *Service) readMessages(ctx context.Context, host *connection, reader *pu
 	defer cancel()
 	channel := s.retainChannel(host.hello.Channel)
 	defer s.releaseChannel(channel)
+	defer reader.ShareBudget(&channel.frameBudget)()
 	defer channel.removeConnection(host)
 	s.metrics.connections.Inc()
 	defer s.metrics.connections.Dec()

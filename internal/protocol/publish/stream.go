@@ -38,6 +38,9 @@ type Reader struct {
 	source *bufio.Reader
 	// partial holds each track's incomplete video frame.
 	partial [media.TrackCount]Fragment
+	// budget, unless nil, includes reservedBytes, the sizes of those frames.
+	budget        *FrameBudget
+	reservedBytes [media.TrackCount]int
 	// batch is the latest result of ReadBatch, which points into frames and fragments.
 	batch     []Message
 	frames    []Frame
@@ -206,6 +209,14 @@ func (r *Reader) assembleFrame(reader *wire.Reader) Message {
 	if !fragment.Track.IsVideo() || fragment.Number != frame.Number || fragment.Offset != len(frame.Data) ||
 		fragment.Offset+len(fragment.Data) > frame.Size {
 		reader.Fail(fmt.Errorf("fragment at offset %d does not continue frame %d of track %s", fragment.Offset, fragment.Number, fragment.Track))
+		return nil
+	}
+	incompleteSize := frame.Size
+	if fragment.Offset+len(fragment.Data) == frame.Size {
+		incompleteSize = 0
+	}
+	if err := r.reserveFrame(fragment.Track, incompleteSize); err != nil {
+		reader.Fail(err)
 		return nil
 	}
 	if frame.Data == nil {
