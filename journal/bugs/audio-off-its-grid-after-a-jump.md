@@ -6,6 +6,6 @@
 
 **Fix.** The margin is a whole number of audio frames. In 30 cases the largest misalignment is now 2.3 ms, which is the rounding of RTMP's timestamps. The inserted gap can be one audio frame longer: 64 ms in place of 50 at 48 kHz, which `TestEachJumpOrPauseIsOneDiscontinuityOnAllTracks` now expects.
 
-**Left.** A first picture after a jump that lies within 50 ms of a cut joins the entry before the discontinuity. Its presentation time is right, and its program time is 46 ms late (1 of 30 cases).
+**A picture near a cut (WRONG-38).** A first picture after a jump that lay within 50 ms of a cut joined the entry before the discontinuity. Its program time was 43 to 64 ms late in 3 of 360 cases. It now ends that entry from 10 ms on, which is the shortest part, and none of the 360 is off by 17 ms (`TestFirstPictureAfterAJumpNearACutHasItsProgramTime`). That costs one short part.
 
 **Tests.** `TestTimestampJumpKeepsAudioOnItsGrid`, and the limit of 2 ms in `TestTimestampJumpInABacklogLosesNoFrame`.

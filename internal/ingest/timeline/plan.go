@@ -171,7 +171,7 @@ func (c *Cutter) findForcedCut(input *input, next *cut) time.Duration {
 		case index == 0 && c.startsAfterSkip(input, next):
 			return position
 		case position > next.start+media.MaxPartDuration, !next.mayAppend(input, index),
-			index == 0 && pending.Discontinuity > next.discontinuity && position >= next.start+maxEdgeMismatch:
+			index == 0 && pending.Discontinuity > next.discontinuity && position >= next.start+minCutDuration:
 			return position
 		case !input.track.IsVideo() || !pending.Keyframe || position < next.start+minCutDuration:
 		case index == 0:
