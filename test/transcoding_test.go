@@ -289,6 +289,8 @@ func (b *browser) waitForPictureSize(isAccepted func(width, height int) bool) {
 	})
 }
 
+func isDerivedSize(_, height int) bool { return height > 36 && height < chooseLength(180, 720) }
+
 func TestBrowsersOnASlowLinkShowDerivedRenditions(t *testing.T) {
 	runInBrowserSlot(t)
 	pageURL := serveStockPlayers(t)
@@ -296,9 +298,8 @@ func TestBrowsersOnASlowLinkShowDerivedRenditions(t *testing.T) {
 	startSingleRenditionShow(t, channel.RTMPURLs[0])
 	waitForPlaylist(t, running.InSite("west-1")[0].HTTPURL+"/live/show/index.m3u8")
 	slowURL, tab := setLastMile(t, running, "west-1", slowLastMile), startBrowser(t)
-	isDerived := func(_, height int) bool { return height > 36 && height < chooseLength(180, 720) }
 	tab.run(chromedp.Navigate(slowURL + "/watch/show"))
-	tab.waitForPictureSize(isDerived)
+	tab.waitForPictureSize(isDerivedSize)
 	recording := tab.readRecording(time.Time{})
 	// The source's first pictures may be shown before the link falls behind.
 	_, position := recording.findLongestFreeze()
@@ -309,5 +310,5 @@ func TestBrowsersOnASlowLinkShowDerivedRenditions(t *testing.T) {
 	t.Log(recording.States)
 
 	tab.openStockPlayer(pageURL, "hls.js", slowURL+"/live/show/index.m3u8")
-	tab.waitForPictureSize(isDerived)
+	tab.waitForPictureSize(isDerivedSize)
 }
