@@ -33,12 +33,21 @@ var (
 	browserSourcePattern = regexp.MustCompile(`chromedp|Browser\(|startSeller|Console\(`)
 )
 
+// testKind decides the phase of a test, and its cores.
+type testKind int
+
+const (
+	kindRealTime testKind = iota
+	kindVirtualTime
+	kindBrowser
+)
+
 // job is one process that runs some tests of a package.
 type job struct {
 	importPath, directory, binary string
 	testNames                     []string
 	environment                   []string
-	usesBrowser                   bool
+	kind                          testKind
 }
 
 // buildJobs compiles the tests into buildDirectory, and returns their shards with the end-to-end tests first.
@@ -95,20 +104,32 @@ func buildShards(ctx context.Context, settings options, whole job) ([]job, error
 	if err != nil {
 		return nil, err
 	}
-	names, shardSize := testNamePattern.FindAllString(listing, -1), testsPerShard
-	if endToEndPattern.MatchString(whole.importPath) {
-		shardSize = testsPerEndToEndShard
-	}
 	browserTests, err := findBrowserTests(whole.directory)
 	if err != nil {
 		return nil, err
 	}
-	var shards []job
-	for _, whole.usesBrowser = range []bool{false, true} {
-		selected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return browserTests[name] != whole.usesBrowser })
-		if whole.usesBrowser {
-			shardSize = 1
+	virtualTimeTests, err := findVirtualTimeTests(whole.directory)
+	if err != nil {
+		return nil, err
+	}
+	namesByKind := map[testKind][]string{}
+	for _, name := range testNamePattern.FindAllString(listing, -1) {
+		kind := kindRealTime
+		if browserTests[name] {
+			kind = kindBrowser
+		} else if virtualTimeTests[name] {
+			kind = kindVirtualTime
 		}
+		namesByKind[kind] = append(namesByKind[kind], name)
+	}
+	shardSizes := map[testKind]int{kindRealTime: testsPerShard, kindVirtualTime: 1, kindBrowser: 1}
+	if endToEndPattern.MatchString(whole.importPath) {
+		shardSizes[kindRealTime] = testsPerEndToEndShard
+	}
+	var shards []job
+	for kind, selected := range namesByKind {
+		whole.kind = kind
+		shardSize := shardSizes[kind]
 		for _, whole.testNames = range splitEvenly(selected, (len(selected)+shardSize-1)/shardSize) {
 			shards = append(shards, whole)
 		}

@@ -3,6 +3,8 @@
 // Tests that run nodes in real time fail when they wait for a core. The runner therefore divides
 // its cores into groups, splits each package into shards, and runs one job at a time
 // on each group. Tests that drive a browser run last, on groups of twice the size.
+// Tests in synctest bubbles run on one core each, with one thread. In Go 1.26 the timers of a bubble share
+// their state in the race detector, which crashes if two threads run timers that are due at once.
 // The runner needs taskset, and starts in the module's root directory:
 //
 //	go run ./test/runner [-race] [-isolate] [-run PATTERN] [PACKAGE...]
@@ -25,7 +27,7 @@ func main() {
 	flag.BoolVar(&settings.hasRaceDetector, "race", false, "enable the race detector")
 	flag.BoolVar(&settings.isolatesNetwork, "isolate", false, "give each job its own network namespace, so that tests with fixed ports cannot collide (needs root)")
 	flag.BoolVar(&settings.isVerbose, "v", false, "print the output of tests that pass")
-	flag.IntVar(&settings.coresPerGroup, "cores", 4, "cores for each job without a browser")
+	flag.IntVar(&settings.coresPerGroup, "cores", 4, "cores for each job in real time without a browser")
 	pattern := flag.String("run", "", "run only the top-level tests that match this regular expression")
 	flag.Parse()
 	if settings.packagePatterns = flag.Args(); flag.NArg() == 0 {
@@ -69,9 +71,9 @@ func runTests(ctx context.Context, settings options) error {
 	if len(jobs) == 0 {
 		return errors.New("no test matches")
 	}
-	runPhase := func(usesBrowser bool, groupSize int) error {
-		selected := slices.DeleteFunc(slices.Clone(jobs), func(candidate job) bool { return candidate.usesBrowser != usesBrowser })
+	runPhase := func(kind testKind, groupSize int) error {
+		selected := slices.DeleteFunc(slices.Clone(jobs), func(candidate job) bool { return candidate.kind != kind })
 		return runJobs(ctx, selected, splitEvenly(cores, max(len(cores)/groupSize, 1)), settings)
 	}
-	return errors.Join(runPhase(false, settings.coresPerGroup), runPhase(true, 2*settings.coresPerGroup))
+	return errors.Join(runPhase(kindVirtualTime, 1), runPhase(kindRealTime, settings.coresPerGroup), runPhase(kindBrowser, 2*settings.coresPerGroup))
 }

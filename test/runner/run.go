@@ -85,6 +85,9 @@ func (j job) run(ctx context.Context, cores []string, settings options) ([]byte,
 		"-test.v="+strconv.FormatBool(settings.isVerbose), "-test.run=^("+strings.Join(j.testNames, "|")+")$")
 	command := exec.CommandContext(ctx, "taskset", arguments...)
 	command.Dir, command.Env = j.directory, append(os.Environ(), j.environment...)
+	if j.kind == kindVirtualTime {
+		command.Env = append(command.Env, "GOMAXPROCS=1")
+	}
 	// A process that a failed test leaves behind must not keep the output open.
 	command.WaitDelay = 10 * time.Second
 	return command.CombinedOutput()

@@ -33,3 +33,16 @@ func TestOneFailedJobFailsTheRunAndTheOthersStillRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "\n\n", string(calls))
 }
+
+func TestVirtualTimeTestsAreFoundThroughTheirHelpers(t *testing.T) {
+	directory := t.TempDir()
+	for name, source := range map[string]string{
+		"helper_test.go": "func simulate() { synctest.Test() }; func runSeeds() { simulate(); runSeeds() }",
+		"a_test.go":      "func TestDirect() { synctest.Test() }; func TestNested() { t.Run(runSeeds) }; func TestReal() { get().simulate(); f.simulate() }",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("package a; "+source), 0o600))
+	}
+	found, err := findVirtualTimeTests(directory)
+	require.NoError(t, err)
+	require.Equal(t, map[string]bool{"simulate": true, "runSeeds": true, "TestDirect": true, "TestNested": true}, found)
+}
