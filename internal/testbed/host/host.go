@@ -62,12 +62,14 @@ type sender interface {
 // acknowledged. It returns an error if the host is refused or that wait times out.
 func Run(ctx context.Context, options Options) error {
 	options.Source.Channel = cmp.Or(options.Source.Channel, options.Publisher.Channel)
-	if options.Source.StartTime.IsZero() {
-		options.Source.StartTime = time.Now()
-	}
 	source, err := synthetic.NewSource(options.Source)
 	if err != nil {
 		return err
+	}
+	// A process's first source can take seconds to create, which must not make its frames late.
+	if options.Source.StartTime.IsZero() {
+		options.Source.StartTime = time.Now()
+		source.SetStartTime(options.Source.StartTime)
 	}
 	var target sender
 	if len(options.RTMPURLs) > 0 {

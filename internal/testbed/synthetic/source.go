@@ -112,6 +112,7 @@ func NewSource(options Options) (*Source, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	paddingPool() // Otherwise the first frame waits for it.
 	source := &Source{
 		options: options, channel: []byte(options.Channel),
 		random:        rand.New(rand.NewPCG(options.Seed, xxhash.Sum64String(options.Channel))),
@@ -145,6 +146,9 @@ func NewSource(options Options) (*Source, error) {
 	}
 	return source, nil
 }
+
+// SetStartTime replaces Options.StartTime. Call it before the first frame.
+func (s *Source) SetStartTime(startTime time.Time) { s.options.StartTime = startTime }
 
 func (o Options) validate() error {
 	switch {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -103,7 +102,8 @@ func encodeAudioFrame(stamp Stamp, audio []byte, size int, random *rand.Rand) []
 var paddingPool = sync.OnceValue(func() []byte {
 	pool := make([]byte, 16<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(pool) // never fails
-	return slices.DeleteFunc(pool, func(value byte) bool { return value == 0 })
+	// A loop over the bytes takes seconds under the race detector.
+	return bytes.ReplaceAll(pool, []byte{0}, nil)
 })
 
 func appendPadding(buffer []byte, size int, random *rand.Rand) []byte {
