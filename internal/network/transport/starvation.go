@@ -19,10 +19,15 @@ type starvationMonitor struct {
 	// siteDelay is a time.Duration from siteDelayAt.
 	siteDelay   atomic.Int64
 	siteDelayAt time.Duration
+	isDisabled  bool
 }
 
 // GetStarvation returns whether the machine withholds CPU time from this node. Its peers see it as PeerStatus.PeerStarvation.
 func (t *Transport) GetStarvation() starvation.Level { return t.load.starvation.GetLevel() }
+
+// DisableStarvationMonitor keeps GetStarvation at starvation.None. It is for tests whose nodes share a process: they
+// would all be starved at once on a busy machine, and each would probe for the CPU time of all. Call it before Run.
+func (t *Transport) DisableStarvationMonitor() { t.load.starvation.isDisabled = true }
 
 // GetSiteDelay returns link.FindSharedDelay for the other nodes of this node's site and role.
 func (t *Transport) GetSiteDelay() time.Duration {
@@ -32,6 +37,9 @@ func (t *Transport) GetSiteDelay() time.Duration {
 // updateStarvation takes the lateness of the timer of monitorLoad.
 func (t *Transport) updateStarvation(now, lateness time.Duration) {
 	m, previous := &t.load.starvation, t.GetStarvation()
+	if m.isDisabled {
+		return
+	}
 	if now >= m.siteDelayAt+siteDelayInterval {
 		m.siteDelay.Store(int64(t.measureSiteDelay()))
 		m.siteDelayAt = now

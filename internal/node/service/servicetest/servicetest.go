@@ -141,6 +141,7 @@ func (c *Cluster) restart(name string, membership cluster.Membership, source *cl
 		Ready:     func(name string, check func() error) { node.checks.Store(name, check) },
 	}
 	require.NoError(c.test, node.OpenTransport())
+	node.Transport.DisableStarvationMonitor()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node.Directory.Apply(source.ChangesSince(0))
