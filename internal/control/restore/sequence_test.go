@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 // diskStream is what the regional disks have of one generation.
@@ -114,7 +115,7 @@ func (m *clusterModel) runStep(t *rapid.T) {
 }
 
 func TestNoSequenceOfRestoresLosesAGeneration(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		m := &clusterModel{record: cluster.Channel{ID: "show", Revision: 1}, now: backupTime, streams: map[uint32]*diskStream{}}
 		m.members.Nodes = []cluster.Node{{Name: "member", Role: cluster.RoleRegistry}, {Name: "a"}, {Name: "b"}, {Name: "c"}}
 		m.record.ReplicaSet = m.buildNextSet()

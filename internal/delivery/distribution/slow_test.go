@@ -10,6 +10,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestEdgeLeavesARelayWhoseBacklogGrows(t *testing.T) {
@@ -218,4 +219,31 @@ func TestStreamsLeaveARelayThatTheirReturnMakesBusyAgain(t *testing.T) {
 			v.requireComplete(topTrack, first, h.newest.Load()-1, time.Second)
 		})
 	}
+}
+
+// The relay is slow only while it feeds the stream, so no probe shows that its fault continues.
+// It reports no starvation, like a node that fills its stated cores.
+func TestStreamStaysTimelyWhileARelayIsSlowOnlyUnderLoad(t *testing.T) {
+	knownbug.ExpectFailure(t, "K50", func(t *testing.T) {
+		simulate(t, 1, func(s *simulation) {
+			h := s.startHost(testChannel)
+			v := s.startViewer("b-edge-0", testChannel, topDemand)
+			time.Sleep(3 * time.Second)
+			runFault := func(duration time.Duration) {
+				for range duration / TickInterval {
+					var lag, delay time.Duration
+					if s.getPrimary(TierEdge, "b-edge-0") == "b-0" {
+						lag, delay = 2*busyLag, 400*time.Millisecond
+					}
+					s.updateLink("b-edge-0", "b-0", func(link *simulatedLink) { link.peerLag = lag })
+					s.updateLink("b-0", "b-edge-0", func(link *simulatedLink) { link.delay = backhaulDelay + delay })
+					time.Sleep(TickInterval)
+				}
+			}
+			runFault(5 * time.Second)
+			first := h.newest.Load()
+			runFault(15 * time.Second)
+			v.requireComplete(topTrack, first, h.newest.Load()-5, steadyPause)
+		})
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // restoreAudio gives the cutter one audio frame that was captured at capturedAt, and lets it save that.
@@ -91,4 +92,15 @@ func TestEntryCarriesNoFramesFromLongAfterItsCaptureTime(t *testing.T) {
 	s.restoreAudio(s.session, 9000, capturedAt)
 	s.advance(s.now + 3*time.Second)
 	require.WithinDuration(t, capturedAt, s.findCarrier(s.session, 9000).CaptureTime, 10*time.Second)
+}
+
+// An origin continues without the chunks of a replica that does not answer in time. That replica offers them later.
+func TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-35", func(t *testing.T) {
+		s, session := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro())
+		s.publish(generateAudio(48000, 0, 2*time.Second))
+		s.restoreAudio(session, 9, testStart.Add(-10*time.Minute))
+		s.finish(true)
+		s.findCarrier(session, 9)
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -355,12 +356,25 @@ func playOnEachPath(t *testing.T, model virtualSession, check func(*testing.T, *
 }
 
 func TestEdgeStepsDownWithoutARequest(t *testing.T) {
+	checkStepDown(t, `0+\[1900\]0*(\.0*){0,2}1+$`)
+}
+
+// A whole part overflows the link's buffer, and its repair is late.
+func TestStepDownOfWholePartsCostsOneSampleOfVideo(t *testing.T) {
+	knownbug.ExpectFailure(t, "K89", func(t *testing.T) { checkStepDown(t, stepDownChart) })
+}
+
+// stepDownChart has at most one sample without video.
+const stepDownChart = `0+\[1900\]0*\.?1+$`
+
+// checkStepDown requires wholePartChart of whole parts on a direct path, and stepDownChart on every other path.
+func checkStepDown(t *testing.T, wholePartChart string) {
 	steps := []scenario.BandwidthStep{{Kbps: 8000}, {At: 6 * time.Second, Kbps: 1900}}
 	playOnEachPath(t, virtualSession{network: scenario.Network{RoundTrip: 60 * time.Millisecond}, steps: steps, length: 12 * time.Second}, func(t *testing.T, s *virtualSession) {
 		var tally mobileTally
-		expected := `0+\[1900\]0*\.?1+$`
+		expected := stepDownChart
 		if !s.isStreaming && !s.isProxied {
-			expected = `0+\[1900\]0*(\.0*){0,2}1+$` // A whole part overflows the link's buffer, and its repair is late.
+			expected = wholePartChart
 		}
 		require.Regexp(t, expected, tally.add(s))
 		require.Equal(t, 1, s.pushCount)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // conditions describe a machine. Its process is stopped for timeShare of the time, in random stops with the mean stopLength.
@@ -62,8 +64,19 @@ func (p *simulatedProcess) run(duration time.Duration, c conditions) map[Level]t
 	return onsets
 }
 
+const seedCount = 200
+
+// Random stops leave some seconds nearly free.
 func TestStarvedMachineIsFoundHeldAndReleased(t *testing.T) {
-	const seedCount = 200
+	checkStarvedMachines(t, seedCount/8, seedCount/25)
+}
+
+func TestEveryStarvedMachineIsFoundInTimeAndHeld(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-22", func(t *testing.T) { checkStarvedMachines(t, 0, 0) })
+}
+
+// checkStarvedMachines limits the seeds of each fault whose verdict takes over 4 s, and those that are released during the fault.
+func checkStarvedMachines(t *testing.T, maxLateCount, maxRelapseCount int) {
 	for name, fault := range map[string]conditions{
 		"stops of 100 ms":       {timeShare: 0.6, stopLength: 100 * time.Millisecond},
 		"stops of 400 ms":       {timeShare: 0.6, stopLength: 400 * time.Millisecond},
@@ -86,16 +99,23 @@ func TestStarvedMachineIsFoundHeldAndReleased(t *testing.T) {
 				p.run(5*time.Second+SampleInterval, quiet)
 				require.False(t, p.GetLevel().IsAvoided(), "seed %d", seed)
 			}
-			// Random stops leave some seconds nearly free.
-			require.LessOrEqual(t, lateCount, seedCount/8)
-			require.LessOrEqual(t, relapseCount, seedCount/25)
+			require.LessOrEqual(t, lateCount, maxLateCount)
+			require.LessOrEqual(t, relapseCount, maxRelapseCount)
 		})
 	}
 }
 
 func TestUsualStealWithShortPeaksRarelyStarvesAMachine(t *testing.T) {
+	require.LessOrEqual(t, countStarvingPeaks(), 12, "of 600 peaks")
+}
+
+func TestUsualStealWithShortPeaksStarvesNoMachine(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-22", func(t *testing.T) { require.Zero(t, countStarvingPeaks(), "of 600 peaks") })
+}
+
+// countStarvingPeaks returns how many of 600 peaks of a second, each after 9 s of usualSteal, starve a machine.
+func countStarvingPeaks() (starvedCount int) {
 	peak := conditions{timeShare: 0.6, stopLength: 50 * time.Millisecond, stealShare: 0.8, usedCores: 1}
-	starvedCount := 0
 	for seed := range uint64(20) {
 		p := newProcess(seed)
 		for range 30 {
@@ -105,7 +125,7 @@ func TestUsualStealWithShortPeaksRarelyStarvesAMachine(t *testing.T) {
 			}
 		}
 	}
-	require.LessOrEqual(t, starvedCount, 12, "of 600 peaks")
+	return starvedCount
 }
 
 func TestSinglePauseStarvesNoMachine(t *testing.T) {
