@@ -11,6 +11,10 @@
 | An earlier entry carries the event with its true time | The check of IDs, the catalog and replays all look for an event near its entry's time |
 | Clamp the time to the entry | It would misdate a bid by the host's lag |
 
-**Cost.** Viewers hold until the host has caught up. No edge lists media of that age anyway. The first bid can still wait for up to 5 s, and a host whose capture times are constantly over 8 s old still gets 503.
+The first version would have discarded the frames of an uplink that falls over 5.5 minutes behind, which the timeline had taken at any lag. Such frames now raise the backlog delay, for up to an hour (`TestSlowUplinkLosesNoFrameAfterAnEventAtAnyLag`).
+
+**Result.** With ffmpeg at 1.06 Mbit/s over an uplink of 0.6, six bids from second 20 on got 201 after 0.8 to 1.1 s, and are in the recording at their times. Release 5237dcef took 16.9 s for the first, and answered 503 to the next four. One run each.
+
+**Cost.** The show reads `reconnecting`, and its recording has `host_outage` for the frames that have not arrived yet. Viewers hold until the host has caught up. No edge lists media of that age anyway. The first bid can still wait for up to 5 s, and a host whose capture times are constantly over 8 s old still gets 503.
 
 **Test.** `TestEventDoesNotWaitForTheMediaOfASlowUplink`, with three speeds, three start times, and with and without video. It also requires each event's time, and every frame.

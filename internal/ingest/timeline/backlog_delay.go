@@ -7,8 +7,8 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 )
 
-// A backlog does not age while it waits for the origin's credit, nor a part while it waits for a disk. Entries state that time as
-// media.IndexEntry.BacklogDelay, so that readers know how much further its records can be.
+// A backlog does not age while it waits for the origin's credit, nor a part while it waits for a disk, nor live frames
+// while they wait for an uplink. Entries state that time as media.IndexEntry.BacklogDelay, so that readers know how much further its records can be.
 
 const (
 	// maxUnstatedDelay is how far the delay may exceed that of the latest entry. It is within the margin of maxLateFrameAge.
@@ -35,7 +35,12 @@ func (c *Cutter) noteUnsavedSlots(now time.Time) {
 			oldestAge = max(oldestAge, now.Sub(ranges[0].changedAt))
 		}
 	}
-	if excess := oldestAge - maxUndelayedSlotAge; excess > 0 && c.last != nil {
+	c.coverAge(oldestAge, now)
+}
+
+// coverAge makes the delay cover a slot that is unsaved for age, or a live frame that a slow uplink delivers at that age.
+func (c *Cutter) coverAge(age time.Duration, now time.Time) {
+	if excess := age - maxUndelayedSlotAge; excess > 0 && c.last != nil {
 		c.backlog.delay = max(c.backlog.delay, min(excess, c.last.BacklogDelay+maxUnstatedDelay, media.MaxBacklogDelay))
 		c.backlog.waitedAt = now
 	}

@@ -80,3 +80,16 @@ func TestEventDoesNotWaitForTheMediaOfASlowUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowUplinkLosesNoFrameAfterAnEventAtAnyLag(t *testing.T) {
+	s, frames := newSimulation(t), generateAudio(48000, 0, 3*time.Minute)
+	for _, frame := range frames {
+		frame.sendAt *= 4
+	}
+	s.publish(frames[:200])
+	require.NoError(t, s.cutter.AddEvent(media.Event{ID: "bid"}, s.getTime()))
+	s.sendFrames(frames[200:])
+	outcome := s.finish(true)
+	require.Positive(t, outcome.lateCount[media.TrackAudio])
+	require.Zero(t, outcome.discardedCount[media.TrackAudio])
+}

@@ -166,7 +166,7 @@ func (c *frameChecker) checkBacklog(entry *media.IndexEntry, state *media.Origin
 			c.failUnless(slices.Contains(state.Backlog, run.Describe()), entry, "entry does not name a backlog run")
 			for _, saved := range run.Frames {
 				c.checkIdentity(entry, key, run.Session, saved, run.Config.Version())
-				c.failUnless(findWriteTime(entry).Sub(saved.CaptureTime) < media.BacklogReach && saved.CaptureTime.Sub(entry.CaptureTime) < 10*time.Second,
+				c.failUnless(findWriteTime(entry).Sub(saved.CaptureTime) < media.BacklogReach+entry.BacklogDelay && saved.CaptureTime.Sub(entry.CaptureTime) < 10*time.Second,
 					entry, "backlog frame is out of reach")
 			}
 		}

@@ -155,6 +155,9 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 // addLiveFrame puts added after the end of the timeline, or into the backlog.
 func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 	session, input := c.session, added.input
+	if c.last != nil && c.last.Hold {
+		c.coverAge(now.Sub(added.findCaptureTime()), now)
+	}
 	if c.isCapturedTooEarly(added, now) {
 		if now.Sub(added.findCaptureTime()) < maxFillerDuration+maxLiveLateness {
 			c.pauseHolds(now)
