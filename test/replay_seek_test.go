@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
@@ -49,4 +51,27 @@ func TestReplayWithDistantKeyframesPlaysFromALink(t *testing.T) {
 		tab.run(chromedp.Navigate(show.WatchURL + "&t=25"))
 		tab.waitUntilTrue("video.currentTime > 26 && video.currentTime < 30")
 	})
+}
+
+// The video pauses from 3 to 17 s, and its next keyframe is at 20 s.
+func TestReplayDecodesThePicturesAfterALongPause(t *testing.T) {
+	clip := encodeClip(t, "30", "-t", "22", "-vf", "select='not(between(t,3,17))'", "-fps_mode", "passthrough",
+		"-g", "3000", "-force_key_frames", "20", "-x264-params", "bframes=2:ref=3:cabac=1:scenecut=0")
+	tab, show := openEndedShow(t, clip)
+	expected, _ := decodeFrames(t, clip)
+	decoded, _ := decodeFrames(t, show.ReplayURL)
+	require.Equal(t, expected, slices.DeleteFunc(decoded, func(checksum string) bool { return !slices.Contains(expected, checksum) }))
+
+	tab.run(chromedp.Navigate(show.WatchURL))
+	tab.waitUntilTrue("video.readyState > 0")
+	evaluate[int](tab, "video.addEventListener('error', () => window.hasFailed = true), video.playbackRate = 4")
+	tab.waitUntilTrue("video.currentTime > 21")
+	require.False(t, evaluate[bool](tab, "window.hasFailed === true"), "the decoder has failed without a seek")
+	// The links are into the pause, and into the pictures between it and the keyframe.
+	for _, start := range []int{9, 18} {
+		tab.run(chromedp.Navigate(fmt.Sprint(show.WatchURL, "&t=", start)))
+		tab.waitUntilTrue(fmt.Sprintf("video.currentTime > %d.5", start))
+		evaluate[int](tab, "video.playbackRate = 4")
+		tab.waitUntilTrue("video.currentTime > 21")
+	}
 }

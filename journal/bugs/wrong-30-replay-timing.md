@@ -35,9 +35,28 @@ With that alone, program times were wrong by the overlap for the rest of its seg
 
 **Test.** `TestOverlappingHostsPlayOneAfterTheOther` draws overlaps of up to 17 s from both sides, and saves their backlogs in any order. It failed at its first draw.
 
-## Open
+## Pictures after a long pause
 
-- **Pictures after a long pause follow a slate**, and cannot be decoded until the next keyframe (`TestPicturesAfterALongPauseFollowNoSlate`). Segments without video were tried in place of the slate: with 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run. Dropping those pictures loses acknowledged frames, and repeating their keyframe's group has them twice. What is left to try is a skipped picture, encoded for the host's own parameter sets.
+A slate starts with an IDR picture, so the pictures after it that continued the host's GOP could not be decoded.
+
+| Option | Result |
+|---|---|
+| Segments without video | Built. With 12 s of them, hls.js 1.7.5 in Chromium stalled at 6.9 s for the remaining 20 s of the run |
+| Drop those pictures, or repeat their GOP | Rejected: the replay has each acknowledged frame once |
+| Skipped pictures | Rejected on paper: the segments have no keyframe, and a seek into them stalls as below |
+| **The live timeline's blank picture, as a recovery point** | Built. It is an I picture for the host's SPS that is no reference. ffmpeg decodes all 239 pictures of a clip with a pause of 14 s exactly, with and without B-frames |
+
+The catalog marks the segments that a pause covers once the next picture is known to continue the numbers, and the builder reads the eight entries before the pause. The first version marked only closed segments, and decoded 150 of the 239: a later forced cut had divided the open one within the pause.
+
+A decoder that starts at a blank picture outputs none, and with B-frames Chromium then failed on the host's next pictures. The watch page answers that error by a slate until the host's next keyframe.
+
+**Cost.** A byte for each macroblock, five times a second of such a pause, and those segments are built twice. In other players, a seek into the pause has no picture or fails at once, where it formerly failed at the pause's end. Interlaced video and pauses of over 6 minutes keep the slate.
+
+**Tests.** `TestPicturesAfterALongPauseFollowNoSlate` was the expected failure. It now draws pauses and late frames, and takes only an IDR picture for a reset. `TestReplayDecodesThePicturesAfterALongPause` uses x264, ffmpeg and Chromium.
+
+## Open: keyframes over 12 s apart
+
+After a seek, hls.js goes back one segment at a time. Its log shows that it counts each one without a keyframe as a parsing error, resets the media, and then loads nothing after the keyframe's segment. The watch page was made to advance hls.js's private `backtrackFragment`. It then buffered 0 to 23 s and from 31 s on, and skipped the linked 25 s, so that was dropped. What is left is to name each segment's keyframe in `show.json`, and to replace hls.js's choice of segments. Expected failure: `TestReplayWithDistantKeyframesPlaysFromALink`.
 
 ## Intra refresh
 

@@ -40,6 +40,11 @@ export function isNonIdrPicture(sample: Bytes): boolean {
   return splitUnits(sample).some((unit) => getUnitType(unit) === NAL_SLICE);
 }
 
+/** Reports whether sample has a slice with nal_ref_idc 0. */
+export function isNonReferencePicture(sample: Bytes): boolean {
+  return splitUnits(sample).some((unit) => unit[0] === NAL_SLICE);
+}
+
 /** Reads a NAL unit without its emulation prevention bytes. Throws RangeError at its end. */
 class BitReader {
   readonly bytes: Bytes;

@@ -6,6 +6,7 @@ import { isNonIdrPicture } from "../src/h264.js";
 import { type Bytes, VIDEO_TIMESCALE } from "../src/protocol.js";
 import { RandomAccess } from "../src/random-access.js";
 import { listKeyframeFlags, markKeyframes } from "./intra-refresh.js";
+import { PauseConverter } from "./pause.js";
 
 /** Returns fragment with the GOP that contains position, in ticks, decodable on its own, or undefined if that is no open GOP of it. */
 function convertGop(fragment: Bytes, position: number): Bytes | undefined {
@@ -48,6 +49,7 @@ export function createSeekableHls(Hls: typeof HlsClass, video: HTMLVideoElement,
   const hls = new Hls({ ...config, xhrSetup, enableWorker: false });
   /** The position of the latest decode error in s, and whether its GOP has yet to be converted. */
   let [errorPosition, isPending] = [-1, false];
+  const pauses = new PauseConverter();
   // A reloaded element starts by autoplay, which must not undo a pause.
   video.addEventListener("seeking", () => {
     if (video.played.length > 0) video.autoplay = !video.paused;
@@ -64,10 +66,10 @@ export function createSeekableHls(Hls: typeof HlsClass, video: HTMLVideoElement,
     const appended = event === Hls.Events.BUFFER_APPENDING ? (detail as BufferAppendingData) : undefined;
     if (appended?.type === "video" && isFragment(appended.data)) {
       appended.data = markKeyframes(appended.data, keyframeFlags);
+      const isDue = isPending && appended.frag.end > errorPosition;
       const converted =
-        isPending &&
-        appended.frag.end > errorPosition &&
-        convertGop(appended.data, (errorPosition - (appended.offset ?? 0)) * VIDEO_TIMESCALE);
+        ((isDue || pauses.isInPause) && pauses.convertFragment(appended.data)) ||
+        (isDue && convertGop(appended.data, (errorPosition - (appended.offset ?? 0)) * VIDEO_TIMESCALE));
       if (converted) [appended.data, isPending] = [converted, false];
     }
     return trigger(event, detail);

@@ -20,12 +20,7 @@ const (
 	maxLeadingUnits = 512
 	// maxSliceTimestampSpread is how far the messages of one picture may be apart.
 	maxSliceTimestampSpread = 15 * time.Millisecond
-	// recoveryPointType is the SEI payload type of a recovery point (H.264, D.1.8).
-	recoveryPointType = 6
 )
-
-// recoveryPointUnit is an SEI NAL unit that declares its own picture a recovery point.
-var recoveryPointUnit = []byte{byte(h264.NALUTypeSEI), recoveryPointType, 1, 0x84, 0x80}
 
 // picture is one access unit.
 type picture struct {
@@ -195,7 +190,7 @@ func (a *pictureAssembler) completePicture(p *picture) bool {
 	p.isJoinPoint = isIDR || isRecoveryPoint || p.packet.Keyframe && p.isIntra
 	if p.isJoinPoint && !isIDR && (!isRecoveryPoint || !p.isIntra) {
 		// Chromium starts only at a recovery point whose recovery_frame_cnt is 0, which intra refresh does not send.
-		p.units = slices.Insert(p.units, slices.IndexFunc(p.units, bitstream.HasSliceHeader), recoveryPointUnit)
+		p.units = slices.Insert(p.units, slices.IndexFunc(p.units, bitstream.HasSliceHeader), bitstream.RecoveryPointUnit)
 	}
 	sps, pps := a.sets.FindActive(p.header.PictureSetID)
 	if lostCount := a.losses.countLostPictures(p); lostCount > 1 ||
@@ -245,7 +240,7 @@ func (a *pictureAssembler) updateConfig(sps *bitstream.SequenceSet, pps []byte) 
 // hasRecoveryPoint reports whether an SEI NAL unit has a recovery point message (H.264, 7.3.2.3).
 func hasRecoveryPoint(unit []byte) bool {
 	for payloadType := range bitstream.SEIMessages(unit) {
-		if payloadType == recoveryPointType {
+		if payloadType == bitstream.RecoveryPointType {
 			return true
 		}
 	}

@@ -72,6 +72,15 @@ func parsePicture(accessUnit []byte, sps *h264.SPS) (parsed picture, isIDR, isVa
 	return parsed, false, false
 }
 
+// IsRepeatSlice reports whether unit is the slice of a repeat or of a blank picture.
+func IsRepeatSlice(unit []byte) bool {
+	if !HasSliceHeader(unit) {
+		return false
+	}
+	header, err := ParseSliceHeader(unit)
+	return err == nil && header.PictureSetID == repeatPictureSetID
+}
+
 // HasReference reports whether EncodeRepeat has a picture to copy.
 func (h *PictureHistory) HasReference() bool {
 	return slices.ContainsFunc(h.pictures, func(candidate picture) bool { return candidate.isReference })

@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// RecoveryPointType is the SEI payload type of a recovery point (H.264, D.1.8).
+	RecoveryPointType = 6
 	// userDataType is the SEI payload type of unregistered user data (H.264, D.1.7).
 	userDataType = 5
 	// maxUserDataSize admits time codes and identifiers, and neither padding nor an encoder's description of itself.
@@ -14,6 +16,9 @@ const (
 	// maxScannedSEIBytes is the start of an SEI NAL unit in which ExtractUserData looks.
 	maxScannedSEIBytes = 1024
 )
+
+// RecoveryPointUnit is an SEI NAL unit that declares its own picture a recovery point.
+var RecoveryPointUnit = []byte{byte(h264.NALUTypeSEI), RecoveryPointType, 1, 0x84, 0x80}
 
 // SEIMessages iterates over the types and payloads of an SEI NAL unit (H.264, 7.3.2.3). The last payload may be truncated.
 func SEIMessages(unit []byte) iter.Seq2[int, []byte] {

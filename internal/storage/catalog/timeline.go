@@ -28,7 +28,7 @@ const (
 	firstPosition = closeDelay
 	firstNumber   = 100
 	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, an earlier start revises every segment, and a show after an outage starts at a keyframe.
-	// From version 2 on, overlapping hosts play one after the other, and a replaced host that was never live is in the show of its successor.
+	// From version 2 on, overlapping hosts play one after the other, a replaced host that was never live is in the show of its successor, and a pause keeps the decoder's references.
 	currentRuleVersion = 2
 	// defaultFrameDuration is that of a frame without a neighbour.
 	defaultFrameDuration = time.Second / 30
@@ -57,8 +57,13 @@ type Timeline struct {
 	// Tail has the end of the frames of each entry in the open segment.
 	Tail []EntryEnd `json:"tail,omitempty"`
 	// Formats has the first configuration of each track, with its highest bitrate. AudioConfigs has every one of the audio.
-	Formats      map[media.Track]Format `json:"formats"`
-	AudioConfigs map[uint32][]byte      `json:"audio_configs"`
+	Formats      map[media.Track]Format      `json:"formats"`
+	AudioConfigs map[uint32][]byte           `json:"audio_configs"`
+	LastPictures map[media.Track]LastPicture `json:"last_pictures,omitempty"`
+	// Holes has, for each track, the picture before the latest ones that are missing over a pause.
+	Holes map[media.Track]LastPicture `json:"holes,omitempty"`
+	// OpenPauses has those that end in the open segment, which a cut can still divide.
+	OpenPauses []Pause `json:"open_pauses,omitempty"`
 
 	// Session, Generation, LastEntryTime, HasEndEntry and IsHeld are from the last entry of the show itself.
 	Session       uint64    `json:"session"`
@@ -144,6 +149,8 @@ type Segment struct {
 	AudioVersion uint32         `json:"audio_version,omitempty"`
 	// VideoVersion is that of v0, or 0 if it is not known.
 	VideoVersion uint32 `json:"video_version,omitempty"`
+	// Pauses has those that cover its end. Treat the elements as immutable.
+	Pauses []Pause `json:"pauses,omitempty"`
 	// EventCount omits ReplacedEvents, which a later generation has saved again.
 	EventCount     int        `json:"event_count,omitempty"`
 	ReplacedEvents []EventKey `json:"replaced_events,omitempty"`
@@ -217,7 +224,9 @@ func (t *Timeline) addConfigs(entry *media.IndexEntry) {
 			format.Config = bytes.Clone(config.Data)
 		}
 		t.Formats[config.Track] = Format{format.Config, max(format.Bitrate, config.Bitrate)}
-		if config.Track == media.TrackAudio && t.AudioConfigs[config.Version()] == nil {
+		if config.Track.IsVideo() && t.RuleVersion >= 2 {
+			t.updateVideoConfig(config)
+		} else if config.Track == media.TrackAudio && t.AudioConfigs[config.Version()] == nil {
 			t.AudioConfigs[config.Version()] = bytes.Clone(config.Data)
 		}
 	}
@@ -353,6 +362,9 @@ func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 		segment.Tracks = segment.Tracks.With(run.Track)
 		segment.Revision++
 	}
+	if t.RuleVersion >= 2 && run.Track.IsVideo() {
+		t.addPictures(run, first, last)
+	}
 	if last >= t.getOpenSegment().Start {
 		if count := len(t.Tail); count > 0 && t.Tail[count-1].Index == entry.Index {
 			t.Tail[count-1].End = max(t.Tail[count-1].End, last+1)
@@ -404,6 +416,7 @@ func (t *Timeline) extendTo(position time.Duration, index uint64, isLatest bool)
 const noEntries = 1<<63 - 1
 
 func (t *Timeline) cut(position time.Duration, index uint64) {
+	t.cutPauses(position)
 	open := t.getOpenSegment()
 	next := Segment{Start: position, Time: t.getCaptureTime(position), FirstIndex: max(index, open.FirstIndex), AudioVersion: open.AudioVersion, VideoVersion: open.VideoVersion, Revision: 1}
 	open.Revision++
@@ -510,6 +523,8 @@ type SegmentPlan struct {
 	Presentation Presentation
 	// PausedTracks has the tracks from before a pause that the segment lacks, because none of its own entries has frames.
 	PausedTracks media.TrackSet
+	// EarlierPauses has those of the previous segment.
+	EarlierPauses []Pause
 	// Entries has those of Segment.FirstIndex.
 	Entries      []Span
 	Periods      Periods
@@ -530,6 +545,9 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 			plan.PausedTracks = segment.Tracks &^ plan.Tracks
 			break
 		}
+	}
+	if previous := timeline.FindSegment(number - 1); previous != nil {
+		plan.EarlierPauses = previous.Pauses
 	}
 	plan.Sources, plan.ReplacedEvents = slices.Clone(plan.Sources), slices.Clone(plan.ReplacedEvents)
 	return plan

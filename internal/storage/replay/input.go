@@ -38,6 +38,8 @@ type Input struct {
 	sourceOnlyKeys []media.PartKey
 	// writtenFrames has the address, in slots, of each picture that BuildSegment has written.
 	writtenFrames map[*byte]bool
+	// blanks has the filler of each pause of the plan, or nil if that cannot be encoded.
+	blanks map[blankKey][]byte
 	// hasLostEntries is true if an entry that names frames of the segment cannot be read.
 	hasLostEntries bool
 }
@@ -61,7 +63,7 @@ func containsIndex(spans []catalog.Span, index uint64) bool {
 }
 
 func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.SegmentPlan, isNeeded func(run *recording.Run, overlaps bool) bool) (*Input, error) {
-	input := &Input{channel: channel, plan: plan, slots: map[media.PartKey]Slot{}, writtenFrames: map[*byte]bool{}}
+	input := &Input{channel: channel, plan: plan, slots: map[media.PartKey]Slot{}, writtenFrames: map[*byte]bool{}, blanks: map[blankKey][]byte{}}
 	var entryKeys, partKeys []media.PartKey
 	for _, span := range slices.Concat(plan.Entries, plan.Sources) {
 		for index := span.First; index < span.Next; index++ {
@@ -105,7 +107,12 @@ func load(ctx context.Context, read ReadSlots, channel string, plan *catalog.Seg
 			}
 		}
 	}
-	return input, input.readSlots(ctx, read, partKeys)
+	if err := input.readSlots(ctx, read, partKeys); err != nil {
+		return nil, err
+	}
+	return input, input.loadBlanks(ctx, read, func(track media.Track) bool {
+		return isNeeded(&recording.Run{BacklogRange: media.BacklogRange{Track: track}}, true)
+	})
 }
 
 func (i *Input) addKey(keys []media.PartKey, key media.PartKey) []media.PartKey {

@@ -22,7 +22,7 @@ import (
 // deferEntries takes the media of count entries from the session, and returns a function for each that saves it in the backlog records of a hold.
 func (l *scriptedLog) deferEntries(count int) (saves []func()) {
 	for range count {
-		record, parts := l.generator.Next()
+		record, parts := l.generateEntry()
 		l.end = l.end.Add(savedshow.PartDuration)
 		source := &Input{slots: map[media.PartKey]Slot{}}
 		for _, part := range parts {

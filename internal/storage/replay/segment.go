@@ -222,6 +222,8 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 			// A slate would make the pictures that depend on the last one undecodable.
 			if l.addGap(end, frame.position, cmp.Or(lossCause, l.findCause(end, frame.position, false))); frame.Keyframe {
 				l.appendSlate(presentationEnd, frame.position)
+			} else if index == 0 {
+				l.appendBlanks(l.plan.EarlierPauses, presentationEnd, frame.position)
 			}
 		}
 		stillDuration := maxStillDuration
@@ -233,7 +235,9 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 	}
 	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.Presentation.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.Presentation.End > stillEnd || len(l.samples) == 0 {
 		l.addGap(end, l.plan.Presentation.End, cause)
-		l.appendSlate(presentationEnd, l.plan.Presentation.End)
+		if !l.appendBlanks(l.plan.Pauses, presentationEnd, l.plan.Presentation.End) {
+			l.appendSlate(presentationEnd, l.plan.Presentation.End)
+		}
 	}
 }
 

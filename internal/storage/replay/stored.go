@@ -94,6 +94,10 @@ var getFillerHashes = sync.OnceValue(func() map[uint64]bool {
 // indexHostFrames returns the NAL units and the audio frames of a result of BuildSegment by their hashes, without filler.
 func indexHostFrames(stream []byte) map[uint64][]byte {
 	frames := IndexNALUnits(stream)
+	// A blank picture has parameter sets too.
+	maps.DeleteFunc(frames, func(_ uint64, unit []byte) bool {
+		return bitstream.IsParameterSet(unit) || bitstream.IsRepeatSlice(unit)
+	})
 	for _, frame := range mpegts.ListAudioFrames(stream) {
 		frames[xxhash.Sum64(frame)] = frame
 	}

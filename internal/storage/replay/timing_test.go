@@ -19,7 +19,6 @@ import (
 	"github.com/sobel-market/livedge/internal/protocol/mpegts"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/property"
 	"github.com/sobel-market/livedge/internal/testbed/savedshow"
 	"github.com/sobel-market/livedge/internal/testbed/synthetic"
@@ -40,6 +39,8 @@ type scriptedLog struct {
 	session        int
 	generator      *savedshow.Generator
 	startedAt, end time.Time
+	// pause is added to the times of the session's next frames.
+	pause time.Duration
 	// pictureCount and soundCount count the saved frames. bidSessions has the session that was live at each bid, or "".
 	pictureCount, soundCount int
 	bidSessions              map[string]string
@@ -84,7 +85,7 @@ func (l *scriptedLog) saveRecord(record *media.IndexRecord, parts []media.Part, 
 
 func (l *scriptedLog) saveEntries(count int) {
 	for range count {
-		record, parts := l.generator.Next()
+		record, parts := l.generateEntry()
 		l.saveRecord(record, parts, fmt.Sprint(l.session))
 		l.end = l.end.Add(savedshow.PartDuration)
 	}
@@ -283,32 +284,4 @@ func TestSegmentStartsAtAChangeOfTheVideoFormat(t *testing.T) {
 	log.saveHold(1, true)
 	playlist := Listing{Show: log.shows.GetLatest(), SegmentCount: len(log.shows.GetLatest().Timeline.Segments)}.BuildPlaylist(media.TrackVideo0)
 	require.Contains(t, string(playlist), "#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-02T12:00:07.000Z")
-}
-
-func TestPicturesAfterALongPauseFollowNoSlate(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
-		const pause = 14 * time.Second
-		log := newScriptedLog(t)
-		log.startSession(showStart)
-		log.saveEntries(5*entriesPerSecond + 2)
-		for range 2 * entriesPerSecond {
-			record, parts := log.generator.Next()
-			state, err := record.DecodeOriginState()
-			require.NoError(t, err)
-			for _, part := range state.Parts {
-				for index := range part.DecodeTimes {
-					part.DecodeTimes[index] += pause
-				}
-			}
-			state.Offset -= pause
-			record.OriginState, record.Entry.CaptureTime = state.Encode(), record.Entry.CaptureTime.Add(pause)
-			log.saveRecord(record, parts, "1")
-		}
-		log.saveHold(1, true)
-		pictures, _ := log.readReplay(log.shows.GetLatest())
-		require.Equal(t, log.pictureCount, len(listHostPictures(pictures)))
-		for index, picture := range pictures[1:] {
-			require.False(t, picture.session != "" && !picture.isKeyframe && pictures[index].session == "", "the picture at %s depends on a slate", picture.offset)
-		}
-	})
 }
