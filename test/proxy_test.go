@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
@@ -58,10 +59,7 @@ func startShowBehindNginx(t *testing.T, mode nginxMode) (address string) {
 	running, channel := startSingleSite(t)
 	startHost(t, running, channel, func(options *host.Options) { options.Source.VideoBitrates = []int{1_500_000, 600_000, 300_000} })
 	edge := running.InSite("west-1")[0]
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	address = listener.Addr().String()
+	address = servicetest.ReserveAddress(t)
 
 	const common = "daemon off; master_process off; pid nginx.pid; events {}"
 	configuration := fmt.Sprintf("load_module %s; %s stream { server { listen %s; proxy_pass %s; } }", nginxStreamModule, common, address, strings.TrimPrefix(edge.HTTPSURL, "https://"))

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/testbed/emulator"
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
@@ -70,18 +70,16 @@ func startLockingCache(t *testing.T, edgeURL string) string {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		t.Skip("nginx is not installed")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+	address := servicetest.ReserveAddress(t)
 	directory := t.TempDir()
 	configuration := fmt.Sprintf(`daemon off; master_process off; pid pid; events {}
 		http { access_log off; proxy_temp_path temp; proxy_cache_path cache keys_zone=live:1m;
-			server { listen %s; location / { proxy_pass %s; proxy_cache live; proxy_cache_lock on; } } }`, listener.Addr(), edgeURL)
+			server { listen %s; location / { proxy_pass %s; proxy_cache live; proxy_cache_lock on; } } }`, address, edgeURL)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	nginx := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-e", "stderr", "-c", "nginx.conf")
 	require.NoError(t, nginx.Start())
 	t.Cleanup(func() { _ = nginx.Wait() }) // The context has killed it.
-	return "http://" + listener.Addr().String()
+	return "http://" + address
 }
 
 func TestReloadsBehindALockingCacheAreAnsweredTogether(t *testing.T) {

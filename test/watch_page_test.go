@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/node/service/servicetest"
 	"github.com/sobel-market/livedge/internal/testbed/host"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
@@ -24,20 +24,18 @@ import (
 func startNginx(t *testing.T, edgeURL string) string {
 	t.Helper()
 	nginx, directory := requireProgram(t, "nginx"), t.TempDir()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+	address := servicetest.ReserveAddress(t)
 	configuration := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; events {}
 		http {
 			access_log off;
 			client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 			server { listen %s; location /shop/live/ { proxy_pass %s/; } location / { return 404; } }
-		}`, listener.Addr(), edgeURL)
+		}`, address, edgeURL)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	server := exec.CommandContext(t.Context(), nginx, "-p", directory, "-c", "nginx.conf", "-e", "error.log")
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // It is killed.
-	baseURL := fmt.Sprintf("http://%s/shop/live", listener.Addr())
+	baseURL := fmt.Sprintf("http://%s/shop/live", address)
 	waitForBody(t, baseURL+"/time")
 	return baseURL
 }
