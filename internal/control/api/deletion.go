@@ -35,7 +35,7 @@ func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
 	if err := controller.ClearChannel(r.Context(), s.env, s.registry, id); err != nil {
 		return err
 	}
-	err := s.changeChannel(w, r, "", s.enforceForHosts, func(channel *cluster.Channel) error {
+	err := s.changeChannel(w, r, "", s.enforceForViewers, func(channel *cluster.Channel) error {
 		if channel.StreamKeyHash, channel.IsDeleting = "", hasUnsavedFrames; hasUnsavedFrames {
 			// A node of an earlier release knows only these settings.
 			return channelSettings{Ended: new(true), Private: new(true)}.applyTo(channel)
@@ -46,7 +46,7 @@ func (s *Server) deleteChannel(w http.ResponseWriter, r *http.Request) error {
 	})
 	// The 404 of a repeated request also tells the caller that the deletion is in force.
 	if record := s.env.Directory.GetChannelRecord(id); errors.Is(err, registry.ErrUnknownChannel) && record.AppearsDeleted() {
-		return cmp.Or(s.enforceForHosts(r.Context(), &record), err)
+		return cmp.Or(s.enforceForViewers(r.Context(), &record), err)
 	}
 	return err
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/network/transport"
+	"github.com/sobel-market/livedge/internal/node/directory"
 	"github.com/sobel-market/livedge/internal/node/registry"
 )
 
@@ -32,6 +34,29 @@ func TestChannelWithUnsavedFramesCanBeDeleted(t *testing.T) {
 	isSaved.Store(true)
 	require.Eventually(t, func() bool { return f.Node("b").Directory.GetChannelRecord("ch0").Deleted }, time.Minute, time.Millisecond)
 	f.requireStatus(http.StatusCreated, "a", "POST /v1/channels", `{"id":"ch0"}`)
+}
+
+func TestDeletionOutlastsTheReplaysOfAnUnreachableEdge(t *testing.T) {
+	f := startRemovalFixture(t)
+	f.Stop("edge")
+	for _, expected := range []int{http.StatusNoContent, http.StatusNotFound} {
+		startedAt := time.Now()
+		f.requireStatus(expected, "a", "DELETE /v1/channels/ch0", "")
+		require.GreaterOrEqual(t, time.Since(startedAt), 6*time.Second)
+	}
+}
+
+func TestEdgeThatAsksAReplicaTakesAChannelThatIsBeingDeletedForATombstone(t *testing.T) {
+	f := startRemovalFixture(t)
+	edge := f.Node("edge")
+	require.Eventually(t, func() bool { return edge.Directory.GetChannelRecord("ch0").Revision > 0 }, time.Minute, time.Millisecond)
+	for _, name := range []string{"a", "b", "c"} {
+		record := edge.Directory.GetChannelRecord("ch0")
+		record.Revision, record.IsDeleting = record.Revision+1000, true
+		transport.Serve(f.Node(name).Transport, "directory.get_record", func(context.Context, string, string) (cluster.Channel, error) { return record, nil })
+	}
+	require.Eventually(t, func() bool { return directory.Refresh(t.Context(), edge.Environment, "ch0") == nil }, time.Minute, time.Millisecond)
+	require.True(t, edge.Directory.GetChannelRecord("ch0").Deleted)
 }
 
 func TestChannelThatIsDeletedWithoutAQuorumKeepsItsReplicas(t *testing.T) {

@@ -95,13 +95,19 @@ func Announce(ctx context.Context, env *service.Environment, channel *cluster.Ch
 	putRecord(ctx, env, listReplicas(channel), putRequest{Channel: channel})
 }
 
+// convertForEdge returns channel as edges have it. They check no stream key, and take a channel that is being deleted for a tombstone.
+func convertForEdge(channel cluster.Channel) *cluster.Channel {
+	channel.StreamKeyHash, channel.RecordingVersions, channel.Deleted = "", nil, channel.AppearsDeleted()
+	return &channel
+}
+
 // AnnounceToEdges is Announce for every edge. It reports whether all of them have confirmed.
 func AnnounceToEdges(ctx context.Context, env *service.Environment, channel *cluster.Channel) bool {
 	var names []string
 	for _, node := range env.Directory.Members().WithRole(cluster.RoleEdge) {
 		names = append(names, node.Name)
 	}
-	outcomes := putRecord(ctx, env, names, putRequest{Channel: channel})
+	outcomes := putRecord(ctx, env, names, putRequest{Channel: convertForEdge(*channel)})
 	return !slices.ContainsFunc(names, func(name string) bool { return outcomes[name] != outcomeStored })
 }
 
@@ -142,6 +148,9 @@ func copyRecord(ctx context.Context, env *service.Environment, name, id string) 
 	record, err := transport.Call[string, cluster.Channel](ctx, env.Transport, name, methodGetRecord, id)
 	if err == nil && record.Revision == 0 {
 		return fmt.Errorf("node %s has no record of channel %s", name, id)
+	}
+	if env.Self.Role == cluster.RoleEdge {
+		record = *convertForEdge(record)
 	}
 	if record.Revision > env.Directory.GetChannelRecord(id).Revision {
 		env.Directory.Apply(cluster.Update{Channels: []*cluster.Channel{&record}})

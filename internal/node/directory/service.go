@@ -140,12 +140,12 @@ func (s *Service) answerPoll(ctx context.Context, from string, revision int64, r
 		response.Page = readChanges()
 	}
 	if isEdge {
-		// These settings have secrets or their digests, which only regional nodes and the API need. No edge checks a stream key.
+		// These settings have secrets or their digests, which only regional nodes and the API need.
 		response.Update.Settings = slices.DeleteFunc(response.Update.Settings, func(setting cluster.Setting) bool {
 			return setting.Key == cluster.WebhookSettingKey || setting.Key == cluster.RevokedSecretsSettingKey
 		})
 		for _, channel := range response.Update.Channels {
-			channel.StreamKeyHash, channel.RecordingVersions, channel.Deleted = "", nil, channel.AppearsDeleted()
+			*channel = *convertForEdge(*channel)
 		}
 	}
 	return response
