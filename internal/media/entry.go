@@ -39,7 +39,7 @@ type IndexEntry struct {
 	Events  []Event
 	// NextEventSequence is the Sequence of the channel's first event after this entry, or 0 if it is unknown.
 	NextEventSequence uint64
-	// IsShed is true if the origin, for lack of CPU time, had the host withhold some of Tracks.
+	// IsShed is true if the origin, for lack of CPU time or disk space, had the host withhold some of Tracks, or if the replicas save no video.
 	IsShed bool
 	// Session is the host session whose frames Tracks name. It is 0 in an entry of an earlier release, which names none.
 	Session uint64

@@ -11,6 +11,6 @@
 
 Stopping the age whenever the oldest frame had been sent was rejected. On a slow uplink that frame can belong to an incomplete part, and the host would then spend the uplink on frames that the origin discards.
 
-**Cost.** A host can hold its memory, and `Finish` can wait, for 65 minutes in this case too. A range of such a show is final up to twice as late. If only the followers' disks are full, the show still reads `live`.
+**Cost.** A host can hold its memory, and `Finish` can wait, for 65 minutes in this case too. A range of such a show is final up to twice as late. The state of a show whose followers alone are full has [its own entry](show-reads-live-without-saved-video.md).
 
 **Tests.** Five new cases of `TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge`, "frames do not age while the origin has them and cannot save them", `TestShowIsDegradedWhileEveryDiskRefusesVideo`.

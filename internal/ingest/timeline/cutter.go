@@ -95,9 +95,10 @@ type Cutter struct {
 	session *session
 	// resumedAt is when a session of an earlier generation arrived in this one, or
 	// zero. Viewers may have seen any frame that was captured before it.
-	resumedAt  time.Time
-	backlog    backlog
-	derivation derivation
+	resumedAt    time.Time
+	backlog      backlog
+	unsavedVideo unsavedVideo
+	derivation   derivation
 	// restored has the frames of RestoreFrames and of each ReplacedHost, by session.
 	restored map[uint64]*session
 
@@ -237,7 +238,7 @@ func (c *Cutter) observeTime(now time.Time) {
 
 // HandleSaved acknowledges the frames of a slot that became saved.
 func (c *Cutter) HandleSaved(notice media.SaveNotice) {
-	if c.session != nil {
+	if c.unsavedVideo.noteSaved(notice); c.session != nil {
 		c.settleSlot(c.session, notice)
 	}
 	for _, restored := range c.restored {
@@ -266,6 +267,8 @@ func (c *Cutter) findInput(track media.Track) *input {
 }
 
 func (c *Cutter) appendSlot(track media.Track, index uint64, payload []byte) {
-	c.emitChunks()
+	if c.emitChunks(); track.IsVideo() {
+		c.unsavedVideo.noteAppended(index)
+	}
 	c.options.Log.Append(media.Part{PartKey: media.PartKey{Channel: c.options.Channel, Track: track, Index: index}, Payload: payload})
 }

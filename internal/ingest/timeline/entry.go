@@ -100,7 +100,7 @@ func (c *Cutter) completeEntry(entry *media.IndexEntry, next *cut, now time.Time
 	entry.IsHandoverDue = c.options.IsHandoverDue != nil && c.options.IsHandoverDue()
 	if tracks := entry.ListHostTracks(); c.options.CountLiveRenditions != nil && len(tracks) > 0 {
 		lowest := tracks[len(tracks)-1].Track
-		entry.IsShed = lowest.IsVideo() && c.options.CountLiveRenditions() <= lowest.Rendition()
+		entry.IsShed = lowest.IsVideo() && (c.options.CountLiveRenditions() <= lowest.Rendition() || c.unsavedVideo.isStalled(c.last))
 	}
 }
 

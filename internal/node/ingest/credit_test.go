@@ -91,8 +91,10 @@ func TestAudioBacklogIsSavedWhileEveryDiskRefusesVideo(t *testing.T) {
 	f.finishHost(started)
 }
 
-func (f *fixture) setDiskFaults(body string) {
-	for _, name := range replicaNames {
+func (f *fixture) setDiskFaults(body string) { f.setDiskFaultsOf(replicaNames, body) }
+
+func (f *fixture) setDiskFaultsOf(names []string, body string) {
+	for _, name := range names {
 		response := httptest.NewRecorder()
 		f.cluster.Node(name).Admin.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/debug/faults/disk", strings.NewReader(body)))
 		require.Equal(f, http.StatusNoContent, response.Code)
@@ -106,6 +108,20 @@ func TestShowIsDegradedWhileEveryDiskRefusesVideo(t *testing.T) {
 	f.setDiskFaults(`{"full": true}`)
 	f.waitUntil(func() bool {
 		return f.getStatus().State == StateDegraded && slices.ContainsFunc(f.readEntries(), func(entry media.IndexEntry) bool { return entry.IsShed })
+	})
+	f.setDiskFaults(`{}`)
+	f.waitUntil(func() bool { return f.getStatus().State == StateLive })
+	f.finishHost(started)
+}
+
+func TestShowIsDegradedWhileBothFollowersRefuseVideo(t *testing.T) {
+	f := newConfiguredFixture(t, func(node *config.Node) { node.Testing.FaultInjection = true })
+	started := f.startHost(nil)
+	f.waitForPartsAt("a", 3)
+	f.setDiskFaultsOf([]string{"b", "c"}, `{"full": true}`)
+	f.waitUntil(func() bool {
+		status := f.getStatus()
+		return status.State == StateDegraded && strings.Contains(status.Warnings[0], "disk space")
 	})
 	f.setDiskFaults(`{}`)
 	f.waitUntil(func() bool { return f.getStatus().State == StateLive })

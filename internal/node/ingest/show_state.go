@@ -34,7 +34,7 @@ type ShowState string
 const (
 	// StateLive: the host's media arrives in time on every track.
 	StateLive ShowState = "live"
-	// StateDegraded: for a second, viewers have had filler on some track, or the media has been too late to play.
+	// StateDegraded: for a second, viewers have had filler on some track or no video, or the media has been too late to play.
 	StateDegraded ShowState = "degraded"
 	// StateReconnecting: the host has been silent for 2 s, and viewers hold.
 	StateReconnecting ShowState = "reconnecting"
@@ -69,7 +69,7 @@ func (t *stateTracker) observeEntry(entry *media.IndexEntry) (hasChanged bool) {
 	switch {
 	case isLate:
 		t.cause = causeLateMedia
-	case hasFiller(entry) && entry.IsShed:
+	case entry.IsShed:
 		t.cause = causeOverload
 	case hasFiller(entry):
 		t.cause = causeMissingTrack
@@ -107,7 +107,7 @@ func (t *stateTracker) listWarnings(last *media.IndexEntry) []string {
 	case t.state != StateDegraded:
 		return nil
 	case t.cause == causeOverload:
-		return []string{"the origin lacks CPU time or disk space, so the host withholds renditions and sends them later for the recording: add regional capacity"}
+		return []string{"the channel's replicas lack CPU time, disk space or bandwidth, so viewers lack video, which is saved later for the recording: add regional capacity"}
 	case t.cause == causeLateMedia:
 		return []string{fmt.Sprintf("the host's media arrives %.1f s after its capture, and viewers hold: the uplink or the encoder "+
 			"is slower than the stream, so lower the bitrate or use a faster connection", last.CutDelay.Seconds())}
