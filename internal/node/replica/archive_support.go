@@ -15,12 +15,6 @@ func (s *Service) ReadLocal(key media.PartKey) []byte {
 	return s.readSaved(key).Payload
 }
 
-// ReadDeleted returns what the disk still has of a slot of a deleted channel, or nil. It may not have been saved.
-func (s *Service) ReadDeleted(key media.PartKey) (payload []byte, epoch uint64) {
-	record, _ := s.store.Read(key)
-	return record.Payload, record.Epoch
-}
-
 // ScanFrom calls visit with the saved records from index on, in every generation of channel's record in the directory.
 // It calls onGap with the next index wherever it passes entries that have expired or are lost, also at the end of the log.
 func (r *Reader) ScanFrom(ctx context.Context, channelID string, index uint64, visit func(*media.IndexRecord), onGap func(nextIndex uint64) error) error {

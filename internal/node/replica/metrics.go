@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,8 @@ var (
 type metrics struct {
 	service    *Service
 	collectors []prometheus.Collector
+	// countDeletedRepairs is the argument of SetDeletedRepairCount, or nil.
+	countDeletedRepairs atomic.Pointer[func() int]
 
 	flushSeconds                       *prometheus.HistogramVec
 	entrySaveSeconds, mediaSaveSeconds prometheus.Observer
@@ -109,6 +112,9 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	shedRenditions, transferRate, repairRate := m.service.machine.MeasureShedRenditions(), m.service.machine.GetTransferRate(), m.service.machine.GetRepairRate()
 	streamingShare := m.service.machine.GetStreamingShare()
 	m.service.unlock()
+	if countChannels := m.countDeletedRepairs.Load(); countChannels != nil {
+		counts.repairing += (*countChannels)()
+	}
 	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}

@@ -34,6 +34,8 @@ type channel struct {
 	// hold is nil if the archive has everything.
 	hold                    atomic.Pointer[expiryHold]
 	isStepping, isUploading atomic.Bool
+	// isDeleted is from the last step.
+	isDeleted atomic.Bool
 	// knownRecord is nil until the directory, the disk or a peer has had one.
 	knownRecord atomic.Pointer[knownRecord]
 	// dormantUntil is in Unix nanoseconds, and wokenAt the last time that something may have caused work.
@@ -75,6 +77,8 @@ type channel struct {
 	// confirmations has the responses to the last checkpoint.
 	confirmations map[string]exchangeMessage
 	peerAudience  showAudience
+	// copies is by the name of each peer of a deleted channel.
+	copies map[string]copyProgress
 	// viewerCounts has the viewers in each recent Unix second.
 	viewerCounts                   map[int64]int
 	steppedAt, advancedAt, retryAt time.Time
@@ -86,7 +90,7 @@ type expiryHold struct{ from, since time.Time }
 func newChannel(s *Service, key channelKey, phase int) *channel {
 	c := &channel{
 		service: s, key: key, phase: phase, listedAt: time.Now(), updates: make(semaphore, 1), saves: make(semaphore, 1),
-		catalog: catalog.New(key.FirstGeneration), viewerCounts: map[int64]int{}, audience: AudienceRelay{env: s.env},
+		catalog: catalog.New(key.FirstGeneration), copies: map[string]copyProgress{}, viewerCounts: map[int64]int{}, audience: AudienceRelay{env: s.env},
 	}
 	c.catalog.IsPartial, c.saved = true, savedState{position: c.catalog.Position, savedAt: time.Now()}
 	c.getRecord() // This sets knownRecord.
@@ -105,13 +109,13 @@ func (c *channel) wake() {
 func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	s, record := c.service, c.getRecord()
 	isListed := slices.Contains(record.Replicas, s.env.Self.Name)
+	c.isDeleted.Store(record.Deleted)
 	status := s.log.GetLogStatus(c.key.ID)
 	hasEntriesFrom := func(index uint64) bool {
 		if record.Deleted {
-			payload, _ := s.log.ReadDeleted(media.PartKey{Channel: c.key.ID, Index: index})
 			latest := c.catalog.GetLatest()
 			// A tentative entry of a replica that was away can follow the end that the others have archived.
-			return payload != nil && (latest == nil || !latest.IsSettled(s.now()) || s.now().Sub(record.EndedAt) < deletionWait)
+			return (latest == nil || !latest.IsSettled(s.now()) || s.now().Sub(record.EndedAt) < deletionWait) && s.hasDeletedEntries(record, index)
 		}
 		return status.Last != nil && status.Last.Index >= index || media.GenerationOf(index) < record.Generation
 	}
@@ -120,7 +124,8 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	c.updateHold(isListed, hasEntriesFrom(c.saved.position.NextIndex))
 	if isListed && (!record.Deleted || c.isPending()) {
 		c.listedAt = time.Now()
-	} else if time.Since(c.listedAt) > unlistedLifetime && (!isListed || !s.hasDeletedEntries(record)) {
+	} else if time.Since(c.listedAt) > unlistedLifetime && (!isListed || s.archive == nil || !s.hasDeletedEntries(record, media.FirstIndex(c.key.FirstGeneration))) {
+		// The catalog outlasts the entries from which discoverDeletedChannel would start it again.
 		s.removeChannel(c)
 	}
 	if !isListed || record.Deleted && s.archive == nil {

@@ -22,10 +22,12 @@ import (
 // emptyLog is a disk without entries.
 type emptyLog struct{ Log }
 
-func (emptyLog) GetLogStatus(string) replica.LogStatus  { return replica.LogStatus{IsCaughtUp: true} }
-func (emptyLog) ReadLocal(media.PartKey) []byte         { return nil }
-func (emptyLog) Observe(replica.Observer)               {}
-func (emptyLog) SetExpiryHold(func() (time.Time, bool)) {}
+func (emptyLog) GetLogStatus(string) replica.LogStatus     { return replica.LogStatus{IsCaughtUp: true} }
+func (emptyLog) ReadLocal(media.PartKey) []byte            { return nil }
+func (emptyLog) Observe(replica.Observer)                  {}
+func (emptyLog) SetExpiryHold(func() (time.Time, bool))    {}
+func (emptyLog) SetDeletedRepairCount(func() int)          {}
+func (emptyLog) ListStoredStreams() []replication.StreamID { return nil }
 
 // serveRecords answers for a replica that has expired the records before firstIndex.
 func serveRecords(node *servicetest.Node, records []*media.IndexRecord, firstIndex int) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/protocol/wire"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // A deletion stops replication, and leaves the channel's parts on the disks. The archive takes what it lacks from there.
@@ -24,11 +26,41 @@ type deletedSlotRequest struct {
 	MinEpoch uint64 `json:"min_epoch"`
 }
 
-// hasDeletedEntries reports whether the node has an archive, and its disk has the start of the last generation of the deleted channel.
-// The node keeps the catalog for that long, so that it does not read those entries again after a restart.
-func (s *Service) hasDeletedEntries(record *cluster.Channel) bool {
-	payload, _ := s.log.ReadDeleted(media.PartKey{Channel: record.ID, Index: media.FirstIndex(record.Generation)})
-	return payload != nil && s.archive != nil
+// hasDeletedEntries reports whether the disk has the entry at index of the deleted channel, or the start of a later generation.
+func (s *Service) hasDeletedEntries(record *cluster.Channel, index uint64) bool {
+	for ; isOwnIndex(record, index); index = media.FirstIndex(media.GenerationOf(index) + 1) {
+		if key := (media.PartKey{Channel: record.ID, Index: index}); s.log.GetDeletedHash(key) != 0 {
+			if payload, _ := s.log.ReadDeleted(key); payload != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// discoverDeletedChannel creates the state of the deleted channel that stream belongs to, unless it is in loaded. A deletion can precede the first checkpoint.
+func (s *Service) discoverDeletedChannel(stream replication.StreamID, loaded []*channel) {
+	record := s.env.Directory.GetChannelRecord(stream.Channel)
+	deletion := record.LastDeletion
+	if deletion == nil || stream.Generation > deletion.Generation || s.log.GetDeletedHash(media.PartKey{Channel: record.ID, Index: media.FirstIndex(stream.Generation)}) == 0 {
+		return
+	}
+	// A record has no history of an earlier channel with one generation.
+	key, known := channelKey{record.ID, stream.Generation}, knownRecord{Generation: stream.Generation, Replicas: deletion.Replicas}
+	if stream.Generation < deletion.Generation && !slices.Contains(known.Replicas, s.env.Self.Name) {
+		known.Replicas = append(slices.Clip(known.Replicas), s.env.Self.Name)
+	}
+	for _, history := range record.ListHistories() {
+		if last := history.Sets[len(history.Sets)-1]; history.FirstGeneration <= stream.Generation && stream.Generation <= last.Generation {
+			key.FirstGeneration, known = history.FirstGeneration, knownRecord{Generation: last.Generation, Replicas: last.Replicas}
+		}
+	}
+	hasStream := func(c *channel) bool {
+		return c.key.ID == key.ID && c.key.FirstGeneration <= stream.Generation && stream.Generation <= c.getRecord().Generation
+	}
+	if slices.Contains(known.Replicas, s.env.Self.Name) && !slices.ContainsFunc(loaded, hasStream) {
+		s.requireChannel(key).mergeKnownRecord(&known)
+	}
 }
 
 // handleReadDeleted returns the epoch and the payload of the slot, or nothing.
@@ -40,7 +72,7 @@ func (s *Service) handleReadDeleted(_ context.Context, request deletedSlotReques
 	return append(binary.AppendUvarint(nil, epoch), payload...), nil
 }
 
-// readDeleted returns the copy of the highest epoch, which is the saved one if any is, or replica.ErrRemoved.
+// readDeleted returns the copy of the highest epoch, which is the saved one if any is. Otherwise the error is that of explainAbsence.
 func (c *channel) readDeleted(ctx context.Context, record *cluster.Channel, key media.PartKey) ([]byte, error) {
 	s := c.service
 	payload, epoch := s.log.ReadDeleted(key)
@@ -77,7 +109,23 @@ func (c *channel) readDeleted(ctx context.Context, record *cluster.Channel, key 
 	case answerCount < len(peers) && (answerCount == 0 || !isMajorityEnough):
 		return nil, fmt.Errorf("read %s of a deleted channel: %w", key, replica.ErrUnknown)
 	case payload == nil:
-		return nil, replica.ErrRemoved
+		return nil, c.explainAbsence(ctx, record, key)
 	}
 	return payload, nil
+}
+
+// explainAbsence returns replica.ErrAbsent if the slot, which no disk has, was never saved, and replica.ErrRemoved if it may have expired.
+func (c *channel) explainAbsence(ctx context.Context, record *cluster.Channel, key media.PartKey) error {
+	if key.Track == media.TrackIndex {
+		return replica.ErrRemoved
+	}
+	payload, err := c.readDeleted(ctx, record, media.PartKey{Channel: key.Channel, Index: key.Index})
+	if err != nil {
+		return err
+	}
+	// Entries have their own log, and can outlast their video.
+	if saved, err := media.DecodeIndexRecord(payload); err != nil || saved.Entry.CaptureTime.Before(c.service.log.GetExpiryCutoff()) {
+		return replica.ErrRemoved
+	}
+	return replica.ErrAbsent
 }

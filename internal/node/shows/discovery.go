@@ -59,9 +59,19 @@ func (s *Service) discoverChannels(ctx context.Context) {
 	if !s.env.Directory.WaitUntil(ctx, func() bool { return s.env.Directory.Revision() > 0 }) {
 		return
 	}
+	// peers is true for those that share a channel with this node, and false for those that have shared only a deleted one.
 	peers := map[string]bool{}
+	addFormerPeers := func(deletion *cluster.Deletion) {
+		if deletion != nil && slices.Contains(deletion.Replicas, s.env.Self.Name) {
+			for _, name := range deletion.Replicas {
+				if _, isKnown := peers[name]; !isKnown {
+					peers[name] = false
+				}
+			}
+		}
+	}
 	for record := range s.env.Directory.Channels() {
-		if record.Deleted || !slices.Contains(record.Replicas, s.env.Self.Name) {
+		if addFormerPeers(record.LastDeletion); record.Deleted || !slices.Contains(record.Replicas, s.env.Self.Name) {
 			continue
 		}
 		for _, name := range record.Replicas {
@@ -72,18 +82,25 @@ func (s *Service) discoverChannels(ctx context.Context) {
 		}
 	}
 	for record := range s.env.Directory.Tombstones() {
-		// A channel can be deleted before its first checkpoint.
-		if slices.Contains(record.Replicas, s.env.Self.Name) && s.hasDeletedEntries(record) {
-			s.requireChannel(newChannelKey(record))
-		}
+		addFormerPeers(record.LastDeletion)
 	}
+	loaded := s.listChannels()
+	for _, stream := range s.storedStreams {
+		s.discoverDeletedChannel(stream, loaded)
+	}
+	s.storedStreams = nil
 	s.hasListedChannels.Store(true)
 	delete(peers, s.env.Self.Name)
-	var calls, reachableCalls sync.WaitGroup
+	var calls, formerPeerCalls, reachableCalls sync.WaitGroup
+	defer formerPeerCalls.Wait()
 	startedAt := time.Now()
-	for name := range peers {
+	for name, sharesChannel := range peers {
+		group := &formerPeerCalls
+		if sharesChannel {
+			group = &calls
+		}
 		reachableCalls.Add(1)
-		calls.Go(func() {
+		group.Go(func() {
 			stopWaiting := sync.OnceFunc(reachableCalls.Done)
 			defer stopWaiting()
 			for !s.env.Directory.Members().IsRemoved(name) && s.compareCopies(ctx, name) != nil && ctx.Err() == nil {

@@ -105,6 +105,7 @@ func (s *Service) serveCalls() {
 	})
 	serve(s, methodListCopies, s.handleListCopies)
 	serve(s, methodReadDeleted, s.handleReadDeleted)
+	serve(s, methodExportDeleted, s.handleExportDeleted)
 	serve(s, methodFindReplacement, s.handleFindReplacement)
 	serve(s, methodHasArchive, s.handleHasArchive)
 	serve(s, methodHasProbe, s.handleHasProbe)

@@ -24,6 +24,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/webhook"
 	"github.com/sobel-market/livedge/internal/storage/archive"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 	"github.com/sobel-market/livedge/internal/system/bytecache"
 	"github.com/sobel-market/livedge/internal/system/periodic"
 	"github.com/sobel-market/livedge/internal/system/threads"
@@ -50,11 +51,17 @@ const (
 	maxYieldDuration = 3 * time.Second
 )
 
-// Log is the part of replica.Service that reads this node's copy.
+// Log is the part of replica.Service that has this node's copy.
 type Log interface {
 	GetLogStatus(channel string) replica.LogStatus
 	ReadLocal(key media.PartKey) []byte
 	ReadDeleted(key media.PartKey) (payload []byte, epoch uint64)
+	GetDeletedHash(key media.PartKey) uint64
+	ExportDeleted(buffer []byte, key media.PartKey) []byte
+	ImportDeleted(ctx context.Context, channel string, exported []byte) error
+	SetDeletedRepairCount(countChannels func() int)
+	ListStoredStreams() []replication.StreamID
+	GetExpiryCutoff() time.Time
 	Observe(replica.Observer)
 	SetExpiryHold(getHold func() (from time.Time, isHeld bool))
 }
@@ -84,6 +91,8 @@ type Service struct {
 	// peerSettings has the *storageSettings of each node that has answered, by its name.
 	peerSettings sync.Map
 	startedAt    time.Time
+	// storedStreams has those of the disk at the start, if the node has an archive. Only discoverChannels uses it.
+	storedStreams []replication.StreamID
 
 	mutex    sync.Mutex // guards the fields below
 	channels map[channelKey]*channel
@@ -136,6 +145,8 @@ func newService(env *environment, used dependencies) (*Service, error) {
 	s.metrics, s.audience = newMetrics(s), &AudienceRelay{env: env}
 	if s.archive != nil {
 		s.log.SetExpiryHold(s.getExpiryHold)
+		s.log.SetDeletedRepairCount(s.countDeletedRepairs)
+		s.storedStreams = s.log.ListStoredStreams()
 	}
 	if err := os.MkdirAll(s.getDirectory(), 0o700); err != nil {
 		return nil, fmt.Errorf("create the directory of the show catalogs: %w", err)
@@ -164,6 +175,9 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.runPeriodically(ctx, stepInterval, func() { s.forwardAudience(ctx) }) })
 	tasks.Go(func() { s.discoverChannels(ctx) })
 	tasks.Go(func() { s.verifyDeletedChannels(ctx) })
+	if s.archive != nil {
+		tasks.Go(func() { s.runPeriodically(ctx, stepInterval, func() { s.copyDeletedChannels(ctx) }) })
+	}
 	phase := 0
 	s.runPeriodically(ctx, stepInterval/phaseCount, func() {
 		if phase = (phase + 1) % phaseCount; phase == 0 {

@@ -183,7 +183,7 @@ func (n *simulatedNode) getShowsDirectory() string {
 
 // setDiskFull makes the writes of the node's entries and catalogs fail, or undoes that.
 func (n *simulatedNode) setDiskFull(isFull bool) {
-	n.isDiskFull = isFull
+	n.cluster.update(func() { n.isDiskFull = isFull })
 	from, to := n.getShowsDirectory(), n.getShowsDirectory()+".full"
 	if !isFull {
 		from, to = to, from

@@ -35,7 +35,7 @@ func (c *simulatedCluster) createChannel() {
 	if previous.Deleted {
 		set.Generation = max(set.Generation, previous.Generation+1)
 	}
-	c.putRecord(cluster.Channel{ID: simulatedChannel, Region: "a", LastDeletion: previous.LastDeletion, ReplicaSet: set})
+	c.putRecord(cluster.Channel{ID: simulatedChannel, Region: "a", LastDeletion: previous.LastDeletion, DeletedHistories: previous.ListInheritedHistories(), ReplicaSet: set})
 	c.nextIndex = media.FirstIndex(set.Generation)
 }
 
