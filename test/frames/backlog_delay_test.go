@@ -24,16 +24,20 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 		hasFullDisks bool
 		// staysLive leaves out the outage, so that the host never asks for credit.
 		staysLive bool
+		// restartsAll makes the failover one of every replica, which starts a generation.
+		restartsAll bool
 	}{
-		"slow credit after the show":                    {showDuration: 80 * time.Second},
-		"slow credit for shed video":                    {showDuration: 8 * time.Minute, isShed: true},
-		"full disks":                                    {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
-		"full disks take live video":                    {showDuration: 10 * time.Minute, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
-		"full disks after the show":                     {showDuration: 95 * time.Second, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
-		"no credit after the show":                      {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute},
-		"no credit for shed video after the show":       {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true},
-		"no credit after the show, and then a failover": {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true, failoverTime: 470 * time.Second},
-		"no credit, and then a failover":                {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
+		"slow credit after the show":                          {showDuration: 80 * time.Second},
+		"slow credit for shed video":                          {showDuration: 8 * time.Minute, isShed: true},
+		"full disks":                                          {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, hasFullDisks: true},
+		"full disks take live video":                          {showDuration: 10 * time.Minute, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
+		"full disks after the show":                           {showDuration: 95 * time.Second, withheldDuration: 9 * time.Minute, hasFullDisks: true, staysLive: true},
+		"no credit after the show":                            {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute},
+		"no credit for shed video after the show":             {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true},
+		"no credit after the show, and then a failover":       {showDuration: 80 * time.Second, withheldDuration: 8 * time.Minute, isShed: true, failoverTime: 470 * time.Second},
+		"no credit, and then a new generation":                {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 410 * time.Second, isShed: true, restartsAll: true},
+		"no credit after the show, and then a new generation": {showDuration: 80 * time.Second, withheldDuration: 7 * time.Minute, failoverTime: 410 * time.Second, isShed: true, restartsAll: true},
+		"no credit, and then a failover":                      {showDuration: 8 * time.Minute, withheldDuration: 7 * time.Minute, failoverTime: 390 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -60,7 +64,13 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 					}
 				})
 				if test.failoverTime > 0 {
-					c.schedule(test.failoverTime, func() { c.findOrigin().crash(5 * time.Second) })
+					c.schedule(test.failoverTime, func() {
+						for _, n := range c.nodes {
+							if test.restartsAll || n == c.findOrigin() {
+								defer n.crash(5 * time.Second)
+							}
+						}
+					})
 				}
 				h.runShow(t, runs, 5*time.Second)
 				require.Greater(t, time.Since(c.startTime), outageStart+outage+media.BacklogReach)

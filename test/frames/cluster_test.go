@@ -40,10 +40,11 @@ type cluster struct {
 	actions    []action
 	generation uint32
 	// generationStartedAt is zero in the first generation.
-	generationStartedAt time.Time
-	previousSession     uint64
-	reconnectWindow     time.Duration
-	uplink              uplink
+	generationStartedAt  time.Time
+	previousBacklogDelay time.Duration
+	previousSession      uint64
+	reconnectWindow      time.Duration
+	uplink               uplink
 	// savedEvents has the time of each bid whose entry an origin has reported as saved.
 	savedEvents map[string]time.Time
 	// neverSheds keeps the origins from drawing shortages of CPU time.
@@ -126,7 +127,10 @@ func (c *cluster) findOrigin() (latest *node) {
 }
 
 // startGeneration does what the registry does for a fenced stream.
-func (c *cluster) startGeneration() {
+func (c *cluster) startGeneration(top replication.Record) {
+	if record, err := media.DecodeIndexRecord(top.Payload); err == nil {
+		c.previousBacklogDelay = record.Entry.BacklogDelay
+	}
 	c.generation, c.generationStartedAt = c.generation+1, time.Now()
 	c.logf("generation %d starts", c.generation)
 	for _, n := range c.nodes {
@@ -249,8 +253,8 @@ func (n *node) tick() {
 		// Recordings must be complete whether or not a seal saves a tentative part.
 		n.machine.ResolveUncommitted(key, key.Index%2 == 0)
 	}
-	if n.machine.GetStatus(n.getStream()).Fenced {
-		n.startGeneration()
+	if status := n.machine.GetStatus(n.getStream()); status.Fenced {
+		n.startGeneration(status.Top)
 	}
 	for _, lane := range slices.Collect(maps.Keys(n.connections)) {
 		if n.origin == nil && time.Now().Before(lane.claimsUntil) {

@@ -94,6 +94,7 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 	if err != nil {
 		n.t.Error(err)
 	}
+	started.cutter.InheritBacklogDelay(n.previousBacklogDelay, n.generationStartedAt)
 }
 
 func (o *origin) tick() {

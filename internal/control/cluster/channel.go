@@ -155,6 +155,8 @@ type ReplicaSet struct {
 	PreviousSession uint64 `json:"previous_session,omitempty"`
 	// PreviousShowStartIndex is the ShowStartIndex of the last entry of the earlier generations.
 	PreviousShowStartIndex uint64 `json:"previous_show_start_index,omitempty"`
+	// PreviousBacklogDelay is the BacklogDelay of that entry.
+	PreviousBacklogDelay time.Duration `json:"previous_backlog_delay,omitempty"`
 	// CreatedAt is the cluster time at which the generation was created.
 	CreatedAt time.Time `json:"created_at"`
 }

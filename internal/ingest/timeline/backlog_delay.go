@@ -19,6 +19,13 @@ const (
 	maxUndelayedSlotAge = resendWindow - time.Minute
 )
 
+// InheritBacklogDelay takes the delay of the previous generation's last entry, unless this generation, which began at startedAt, has an entry.
+func (c *Cutter) InheritBacklogDelay(delay time.Duration, startedAt time.Time) {
+	if c.last == nil {
+		c.backlog.delay, c.backlog.waitedAt = delay, startedAt
+	}
+}
+
 // NoteCreditWait takes each tick at which a host has requested credit that it has not got.
 func (c *Cutter) NoteCreditWait(now time.Time) {
 	if elapsed := now.Sub(c.backlog.waitedAt); c.last != nil && elapsed > 0 && elapsed <= maxCreditWaitInterval {

@@ -96,6 +96,7 @@ func newShow(worker *originWorker, log *inheritedLog, recordRefreshed <-chan str
 	if err != nil {
 		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)
 	}
+	s.cutter.InheritBacklogDelay(s.record.GetRecord().PreviousBacklogDelay, s.record.GetRecord().CreatedAt)
 	if len(s.cutter.ListDerivedSizes()) > 0 {
 		s.transcoding.demand.AssumeDemand(time.Now())
 	}

@@ -212,9 +212,10 @@ func storeReplicaSets(channel *cluster.Channel, sets []cluster.ReplicaSet) {
 // startGeneration makes the successor of stream, with this node as a replica.
 func (s *Service) startGeneration(ctx context.Context, stream replication.StreamID) {
 	var session, showStartIndex uint64
+	backlogDelay := s.env.Directory.GetChannelRecord(stream.Channel).PreviousBacklogDelay
 	status := s.getStatus(stream)
 	if top, err := media.DecodeIndexRecord(status.Top.Payload); err == nil {
-		session, showStartIndex = timeline.FindSession(top), top.Entry.ShowStartIndex
+		session, showStartIndex, backlogDelay = timeline.FindSession(top), top.Entry.ShowStartIndex, top.Entry.BacklogDelay
 	}
 	updated, err := s.registry.UpdateChannel(ctx, stream.Channel, func(channel *cluster.Channel) error {
 		if channel.Generation != stream.Generation || !status.Fenced || getConfig(&channel.ReplicaSet).Version > status.Version {
@@ -241,7 +242,7 @@ func (s *Service) startGeneration(ctx context.Context, stream replication.Stream
 			return errOutdated
 		}
 		next := cluster.ReplicaSet{
-			Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC(),
+			Generation: channel.Generation + 1, Replicas: replicas, CreatedAt: s.env.Transport.Now().UTC(), PreviousBacklogDelay: backlogDelay,
 			PreviousSession: cmp.Or(session, channel.PreviousSession), PreviousShowStartIndex: max(showStartIndex, channel.PreviousShowStartIndex),
 		}
 		channel.EarlierSets, channel.ReplicaSet = listReplicaSets(channel), next

@@ -50,7 +50,7 @@ func drawReplicaSet(t *rapid.T) cluster.ReplicaSet {
 	set := cluster.ReplicaSet{
 		Generation: rapid.Uint32().Draw(t, "generation"), ReplicaVersion: rapid.Uint64().Draw(t, "version"), Replicas: drawList(t, names, 3),
 		ProposedReplicas: drawList(t, names, 3), PreviousSession: rapid.Uint64().Draw(t, "session"), CreatedAt: times.Draw(t, "created at"),
-		PreviousShowStartIndex: rapid.Uint64().Draw(t, "show start"),
+		PreviousShowStartIndex: rapid.Uint64().Draw(t, "show start"), PreviousBacklogDelay: time.Duration(rapid.Int64().Draw(t, "backlog delay")),
 	}
 	if rapid.Bool().Draw(t, "has former replicas") {
 		set.FormerReplicas = rapid.MapOfN(names, rapid.IntRange(0, 2), 1, 3).Draw(t, "former replicas")
