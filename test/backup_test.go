@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/node/statefile"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
@@ -94,10 +97,20 @@ func TestBackupOfARunningClusterRestores(t *testing.T) {
 	require.Contains(t, string(replaced), `"stream_key_suspended":false`)
 	require.NoError(t, json.Unmarshal(replaced, &channel))
 	requireReplayStatus("show", "", 404)
-	startHost(t, restored, channel, useLowBitrates)
+	publisher = startHost(t, restored, channel, endShowOnStop)
 	api.waitForShowState("show", "live")
 	for _, part := range saved.Parts {
 		content := api.call(200, fmt.Sprintf("GET /v1/channels/show/parts/%s/%d", part.Track, part.Index), "")
 		require.Equal(t, part.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)))
 	}
+
+	// A later restore tells the shows of this cluster from those of a test of a backup by its ID.
+	require.NoError(t, publisher.stop())
+	waitUntil(t, time.Minute, func() error {
+		file, err := statefile.Read[struct{ Catalog catalog.Catalog }](filepath.Join(restored.WithRole(cluster.RoleRegional)[0].DataDirectory, "shows", "show.0.v1.json.gz"))
+		if stored := file.Catalog; err == nil && (stored.GetLatest() == nil || !strings.Contains(output, fmt.Sprintf("cluster_id %d.", stored.GetLatest().ClusterID))) {
+			return fmt.Errorf("the last of %d shows lacks the cluster ID", len(stored.Shows))
+		}
+		return err
+	})
 }

@@ -13,5 +13,5 @@
 
 **Not changed.**
 
-- A lone replica cannot know whether the other two continue the show, so `channel.unavailable` needs the registry's quorum.
-- Viewers play media that is under 4 s late, which is how `live` is defined.
+- `channel.unavailable` needs the registry's quorum, and no fix is possible. A site gets the same messages whether the other two are lost, or only cut off from it while they continue the show. In the second case its notification would be false, and would stop the auction's clock until the partition ends.
+- Viewers play media that is steadily under 4 s late, which is how `live` is defined. A delay that [keeps rising](wrong-late-media-reported-live.md) is `degraded` from 1.8 s on.

@@ -12,6 +12,8 @@
 | The channel's budget as the limit | A track that constantly lags by 2 s plays well, and would be degraded for the whole show |
 | The age limit and the rise | The webhook came 4.8 s after the cap, with ffmpeg behind the emulator |
 
-**Limits.** An uplink at 80 to 99% of the bitrate is reported only when the delay reaches 4 s. The delay of an RTMP host is an estimate (WRONG-7).
+**A slow rise (WRONG-32).** An uplink at 80 to 99% of the bitrate was reported only at 4 s, although viewers hold from 1.8 s on until the delay is steady. From that age on, an entry is now also late if the least delay of each of four windows of 14 entries is 100 ms above that of the one before. With three windows, a steady host with 600 ms of jitter and one step of 350 ms read `degraded` at the eighth of 200 seeds. With four, none did. The state lasts up to 8 s longer than the rise.
+
+**Limits.** An uplink at over 96% of the bitrate is reported only when the delay reaches 4 s. The delay of an RTMP host is an estimate (WRONG-7).
 
 **Tests.** `show_delay_test.go` and `TestRTMPUplinkBelowItsBitrateIsReportedAsDegraded`.

@@ -71,3 +71,23 @@ func TestDegradedShowNamesItsCause(t *testing.T) {
 		require.Contains(t, tracker.listWarnings(entry)[0], map[string]string{causeLateMedia: "10.8 s", causeMissingTrack: "slate", causeOverload: "CPU"}[cause])
 	}
 }
+
+func TestSlowlyRisingDelayIsDegradedOnceViewersHold(t *testing.T) {
+	for _, share := range []float64{0.8, 0.85, 0.9, 0.94} {
+		for _, jitter := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond} {
+			// The delay stops rising at 3.2 s.
+			duration := time.Duration(float64(3100*time.Millisecond) / (1/share - 1))
+			require.Equal(t, []ShowState{StateLive, StateDegraded, StateLive}, listStates(simulateUplink(share, duration, jitter)), "share %g, jitter %s", share, jitter)
+		}
+	}
+}
+
+func TestSteadyDelayThatViewersFollowIsLive(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		require.Equal(t, []ShowState{StateLive}, listStates(func(position time.Duration) time.Duration {
+			step := min(position/time.Minute, 1) * 350 * time.Millisecond
+			return 2*time.Second + step + time.Duration(random.Int64N(int64(600*time.Millisecond)))
+		}), "seed %d", seed)
+	}
+}
