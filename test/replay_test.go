@@ -277,6 +277,8 @@ func TestDirectoryArchiveHasEachFrameOnceThroughAFailover(t *testing.T) {
 	output, err := exec.Command(getBinary(t), "restore", backup, "--state-dir", running.StateDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	running = startCluster(t, launcher.Options{StateDirectory: running.StateDirectory, Archive: "file://" + directory})
+	// The last step of a restore also makes the channel public again.
+	newAPIClient(t, running).call(200, "POST /v1/channels/auction/stream-key", "{}")
 	restored := waitForShows(t, running, "auction", hasOneEndedShow)[0]
 	require.Equal(t, sha256.Sum256(clip), sha256.Sum256(newAPIClient(t, running).call(200, "GET /v1/channels/auction/recording.mp4"+clipQuery, "")))
 	require.Equal(t, sha256.Sum256(readArchive("v0/101.ts")), sha256.Sum256(readReplayFile(t, restored.ReplayURL, "v0/101.ts")))
