@@ -15,13 +15,13 @@
 | Replay the displaced interval on its new track, 100 µs apart | Recordings would repeat pictures at wrong times |
 | A sixth track for recordings | Track sets are one byte in entries and subscriptions |
 
-**Measured** with the router's seeded tests, in virtual time. With one to three renditions that start together between the others' keyframes, 3,000 of 3,000 shows have every picture at its time, and the ranks are right within two intervals. With four that start within 5 s, each with its own phase and a lag of up to 400 ms, none of 300 loses a picture. Only 61 end with five ranked renditions, 165 with their live ones in order, and 21 have delayed pictures.
+**Measured** with the router's seeded tests, in virtual time. With one to four renditions that start together between the others' keyframes, 3,000 of 3,000 shows have every picture at its time, and the ranks are right within two intervals. With four that start within 5 s, each with its own phase and a lag of up to 400 ms, none of 300 loses a picture. Only 61 end with five ranked renditions, 165 with their live ones in order, and 21 have delayed pictures.
 
 **Cost.**
 
 - Where no cycle exists, order now yields to completeness (LIVE-13). A fifth source that lags is only recorded, and one that starts during another's handover can stay at a wrong rank. Five that change their sizes keep their tracks until keyframes coincide.
 - A fifth source that lags and finds every track used at its time gets its first pictures late, by at most its lag (WRONG-38). They were lost before.
 - A track can have two pictures 100 µs apart at the change of its source.
-- A host with two to four renditions holds one keyframe interval of each, up to 16 MiB or 30 s.
+- The gateway holds one keyframe interval of each rendition, up to 16 MiB or 30 s: 0.6 MB for 2 s of 2.5 Mbit/s.
 
 **Tests.** `TestFifthRenditionBetweenKeyframesLosesNoPicture` was the expected failure. `TestLateRenditionsTakeTheirRanksAndLoseNoPicture` allowed five renditions to lose 100 pictures each, and now none. It no longer requires their order unless keyframes coincide. `TestFifthRenditionThatStartsBetweenKeyframesIsRecordedWhole` has ffmpeg over SRT. `TestFifthRenditionThatLagsBetweenKeyframesBecomesLive` and `TestFifthRenditionThatStartsDuringAHandoverKeepsItsTimes` are expected failures.

@@ -11,6 +11,8 @@ import (
 const (
 	// maxHandoverWait is how far the other sources may advance during a handover while one sends nothing.
 	maxHandoverWait = 500 * time.Millisecond
+	// A source keeps its track until it has missed maxMissedCount frames beyond maxHandoverWait.
+	maxMissedCount = 3
 	// spareTrack records the pictures that no live track can carry during a handover.
 	spareTrack = media.Track(media.TrackCount - 1)
 	// minPictureDistance separates two pictures of a track whose sources give them the same or falling times.
@@ -41,7 +43,9 @@ type routedSource struct {
 	// lastDecodeTime is valid if isExpected is true. Until hasFrames is, it is the router's lead at expectSource or setSource.
 	lastDecodeTime        time.Duration
 	isExpected, hasFrames bool
-	history               keyframeInterval
+	// interval is the distance of its latest two frames, or 0.
+	interval time.Duration
+	history  keyframeInterval
 }
 
 type routedTrack struct {
@@ -103,6 +107,9 @@ func (r *renditionRouter) addFrame(frame configuredFrame) {
 	if own := &r.tracks[frame.Track]; !source.hasFrames && own.source == 0 && own.accepts(frame) && r.hasSpare() {
 		own.source, own.isLive = frame.Track, true
 	}
+	if source.hasFrames {
+		source.interval = frame.DecodeTime - source.lastDecodeTime
+	}
 	source.queue, source.lastDecodeTime, source.hasFrames = append(source.queue, frame), frame.DecodeTime, true
 	r.lead = max(r.lead, frame.DecodeTime)
 	r.releaseQueues(false)
@@ -111,9 +118,19 @@ func (r *renditionRouter) addFrame(frame configuredFrame) {
 // flush releases the frames that wait for another source.
 func (r *renditionRouter) flush() { r.releaseQueues(true) }
 
+// isSending reports whether source has a frame, has just had one, or has one that has just become due.
 func (r *renditionRouter) isSending(source media.Track) bool {
 	state := &r.sources[source]
-	return len(state.queue) > 0 || state.isExpected && r.lead-state.lastDecodeTime <= maxHandoverWait
+	silence := r.lead - state.lastDecodeTime
+	isDue := state.interval-media.TimestampTolerance <= silence && silence <= state.interval+maxHandoverWait
+	return len(state.queue) > 0 || state.isExpected && (silence <= maxHandoverWait || isDue)
+}
+
+// needsTrack reports whether source is sending, or may be between two frames of a low frame rate.
+// Without a spare track, on which it could continue after a pause, it always does.
+func (r *renditionRouter) needsTrack(source media.Track) bool {
+	state := &r.sources[source]
+	return r.isSending(source) || state.hasFrames && (!r.hasSpare() || r.lead-state.lastDecodeTime <= maxHandoverWait+maxMissedCount*state.interval)
 }
 
 // mustWait reports whether a handover is in progress and the next frame of a source is unknown.
@@ -156,11 +173,17 @@ func (r *renditionRouter) handOverTracks(frames []configuredFrame) {
 	var moving, blocked []media.Track
 	var uncarried []configuredFrame
 	for _, frame := range frames {
-		if !frame.Keyframe || r.isPlaced(frame.Track) {
+		if r.isPlaced(frame.Track) {
 			continue
 		}
 		isCarried := r.isCarried(frame.Track, nil)
-		if !isCarried {
+		if !frame.Keyframe {
+			if !isCarried {
+				// The source has lost its track in a pause.
+				r.recordHistory(frame.Track, nil)
+			}
+			continue
+		} else if !isCarried {
 			uncarried = append(uncarried, frame)
 		}
 		if r.tracks[r.sources[frame.Track].target].accepts(frame) {
@@ -183,14 +206,14 @@ func (r *renditionRouter) handOverTracks(frames []configuredFrame) {
 	}
 	// Sources that start together may arrive apart. Their next keyframes coincide, and a fifth may yet need spareTrack.
 	blocked = slices.DeleteFunc(blocked, func(source media.Track) bool { return r.tracks[source].source == source && !r.tracks[source].hasFrames })
-	if spare := &r.tracks[spareTrack]; r.hasSpare() && len(blocked) > 0 && !r.isSending(spare.source) {
+	if spare := &r.tracks[spareTrack]; r.hasSpare() && len(blocked) > 0 && !r.needsTrack(spare.source) {
 		spare.source = blocked[max(slices.IndexFunc(blocked, func(source media.Track) bool { return !r.isCarried(source, nil) }), 0)]
 	}
 }
 
 // findDisplaced returns the source that has no track once source and those of moving have taken their targets, or 0.
 func (r *renditionRouter) findDisplaced(source media.Track, moving []media.Track) media.Track {
-	if displaced := r.tracks[r.sources[source].target].source; r.isSending(displaced) && !r.isCarried(displaced, moving) {
+	if displaced := r.tracks[r.sources[source].target].source; r.needsTrack(displaced) && !r.isCarried(displaced, moving) {
 		return displaced
 	}
 	return 0
@@ -217,12 +240,7 @@ func (r *renditionRouter) isCarried(source media.Track, moving []media.Track) bo
 }
 
 func (r *renditionRouter) releaseFrame(frame configuredFrame) {
-	// A host with one rendition, which is the usual case, keeps no history.
-	if source := &r.sources[frame.Track]; r.sources[media.VideoTrack(1)].isExpected && !r.tracks[spareTrack].isLive {
-		source.history.addFrame(frame)
-	} else {
-		source.history = keyframeInterval{}
-	}
+	r.sources[frame.Track].history.addFrame(frame)
 	for track := media.TrackVideo0; track <= spareTrack; track++ {
 		if r.tracks[track].source == frame.Track {
 			r.writeFrame(track, frame)

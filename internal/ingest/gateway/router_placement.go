@@ -58,7 +58,7 @@ func (r *renditionRouter) placeSources(keyframes []configuredFrame) {
 // and is not the target of a source of keyframes. It reports whether there is such a track.
 func (r *renditionRouter) recordHistory(source media.Track, keyframes []configuredFrame) bool {
 	history := r.sources[source].history.frames
-	for track := media.TrackVideo0; track <= spareTrack && len(history) > 0; track++ {
+	for track := spareTrack; track.IsVideo() && len(history) > 0; track-- {
 		isTarget := slices.ContainsFunc(keyframes, func(frame configuredFrame) bool { return r.sources[frame.Track].target == track })
 		if state := &r.tracks[track]; state.source == 0 && !isTarget && state.accepts(history[0]) {
 			state.source = source

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -199,6 +200,81 @@ func TestHandoverAtAlignedKeyframesLosesNoPicture(t *testing.T) {
 	}
 }
 
+func TestLateRenditionDisplacesNoPictureAtALowFrameRate(t *testing.T) {
+	const slowInterval, endIndex = 25, 600
+	for lateIndex := 100; lateIndex < 200; lateIndex += 7 {
+		writer := &pictureWriter{}
+		converter := newRTMPStream(writer, func(Defect, error) {})
+		require.NoError(t, converter.writeRTMPPacket(newConfigPacket(0, 320), testStart))
+		writePacket := func(packet rtmp.Packet, index int) {
+			timestamp := time.Duration(index) * testPictureInterval
+			packet.IsVideo, packet.Timestamp = true, uint32(timestamp.Milliseconds())
+			require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(timestamp)))
+		}
+		for index := range endIndex {
+			if index%slowInterval == 0 {
+				writePacket(rtmp.Packet{Data: encodeIndexedPicture(index, index%(4*slowInterval) == 0)}, index)
+			}
+			if index == lateIndex {
+				writePacket(newConfigPacket(1, 1280), index)
+			}
+			if index >= lateIndex && (index-lateIndex)%slowInterval == 0 {
+				writePacket(rtmp.Packet{TrackID: 1, Data: encodeIndexedPicture(index, (index-lateIndex)%(4*slowInterval) == 0)}, index)
+			}
+		}
+		require.NoError(t, converter.flush())
+		written := map[[2]int]bool{}
+		for _, picture := range slices.Concat(writer.pictures[:]...) {
+			written[[2]int{picture.width, picture.index}] = true
+		}
+		assert.Equal(t, endIndex/slowInterval+(endIndex-lateIndex+slowInterval-1)/slowInterval, len(written), "pictures with a start at %d", lateIndex)
+		for rank, expectedWidth := range []int{1280, 320} {
+			pictures := writer.pictures[media.VideoTrack(rank)]
+			assert.Equal(t, expectedWidth, pictures[len(pictures)-1].width, "start at %d", lateIndex)
+		}
+	}
+}
+
+// publishWithPause starts renditions, of which the first pauses from index 60 until 110, and requires each picture on some track.
+func publishWithPause(t *testing.T, renditions []testRendition) *pictureWriter {
+	writer, sentCount := &pictureWriter{}, 0
+	converter := newRTMPStream(writer, func(Defect, error) {})
+	for index := range 200 {
+		var packets []rtmp.Packet
+		for trackID, source := range renditions {
+			if index == source.firstIndex {
+				packets = append(packets, newConfigPacket(uint8(trackID), source.width))
+			}
+			if index >= source.firstIndex && (trackID > 0 || index < 60 || index >= 110) {
+				packets = append(packets, rtmp.Packet{IsVideo: true, TrackID: uint8(trackID), Data: encodeIndexedPicture(index, (index-source.firstIndex)%25 == 0)})
+				sentCount++
+			}
+		}
+		for _, packet := range packets {
+			timestamp := time.Duration(index) * testPictureInterval
+			packet.Timestamp = uint32(timestamp.Milliseconds())
+			require.NoError(t, converter.writeRTMPPacket(packet, testStart.Add(timestamp)))
+		}
+	}
+	require.NoError(t, converter.flush())
+	written := map[[2]int]bool{}
+	for _, picture := range slices.Concat(writer.pictures[:]...) {
+		written[[2]int{picture.width, picture.index}] = true
+	}
+	require.Equal(t, sentCount, len(written), "pictures that some track has, of %+v", renditions)
+	return writer
+}
+
+func TestRenditionThatPausesWhileALargerOneStartsLosesNoPicture(t *testing.T) {
+	writer := publishWithPause(t, listLateRenditions([]int{320, 1280}, 1, 90, 0))
+	require.Equal(t, writtenPicture{width: 320, index: 50, isKeyframe: true, isRecorded: true}, writer.pictures[spareTrack][0])
+	for lateIndex := 60; lateIndex < 110; lateIndex += 3 {
+		for _, widths := range [][]int{{960, 640, 480, 320, 1280}, {480, 960, 640, 320, 1280}} {
+			publishWithPause(t, listLateRenditions(widths, 1, lateIndex, 0))
+		}
+	}
+}
+
 func TestTrackContinuesIfItsNextSourceStops(t *testing.T) {
 	tracks := publishRenditions(t, []testRendition{{320, 0, 150, 0}, {1280, 60, 70, 300 * time.Millisecond}})
 	requireContinuity(t, tracks[0])
@@ -218,7 +294,7 @@ func listLateRenditions(widths []int, lateCount, lateIndex int, lag time.Duratio
 func TestFifthRenditionBetweenKeyframesLosesNoPicture(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		lateIndex := rapid.IntRange(25, 75).Draw(t, "late index")
-		renditions := listLateRenditions(rapid.Permutation(testWidths).Draw(t, "widths"), rapid.IntRange(1, 3).Draw(t, "late count"), lateIndex, 0)
+		renditions := listLateRenditions(rapid.Permutation(testWidths).Draw(t, "widths"), rapid.IntRange(1, 4).Draw(t, "late count"), lateIndex, 0)
 		renditions = rapid.Permutation(renditions).Draw(t, "order of packets")
 		tracks := publishRenditions(t, renditions)
 		require.Zero(t, requireAllPictures(t, tracks, renditions))

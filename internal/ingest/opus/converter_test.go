@@ -21,6 +21,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/ingest/source"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func runFFmpeg(t *testing.T, input []byte, arguments string) []byte {
@@ -266,4 +267,12 @@ func TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence(t *testing.T) {
 		}
 		require.Zero(t, slices.Max(counts), "silent milliseconds with packets of %d ms: %v", packetMilliseconds, counts)
 	}
+}
+
+func TestAudioThatIsDelayedBeyondAConfirmedPauseHasNoSilence(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-44", func(t *testing.T) {
+		require.Zero(t, countSilentMilliseconds(t, encodeOpus(t, steadyTone), func(converter *Converter, index int) bool {
+			return index != 50 || converter.Flush() == nil && converter.ConfirmPause() == nil
+		}))
+	})
 }
