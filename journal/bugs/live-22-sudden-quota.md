@@ -15,6 +15,8 @@ The shares come from the same traces, with three renditions. With no live video 
 
 Each figure is one run on three cores of a busy machine.
 
+Against a quota, a shedding node stays near 100% utilization. The noise of that figure then raised the cutoff although the lag was 50 to 135 ms, until the next overload, and lowest renditions returned at about 5% a second. `regional-overload` had 2 to 7 `P4.video_return` in three of three runs. So a full node that is late now restores nothing, and one that is not restores its lowest renditions within 4 s (`TestOnlyLowestRenditionsReturnToANodeThatFillsItsQuota`).
+
 **Not built.** Treating any lasting lag of 25 ms as an overload needs no cgroup, but a machine that is merely busy would lose its video. Pausing the readers of video gains little, because hosts already pause video when the control lane's round trip rises.
 
 **Cost.** Two or three small files are read once a second, and up to ten times a second while ticks are late. A quota on a parent cgroup, or a shortage without a quota, is found by lag as before.

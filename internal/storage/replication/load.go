@@ -128,7 +128,7 @@ func (m *Machine) updateLoad() {
 		m.shed(m.node.Lag, elapsed)
 		m.cpu.capacity = m.cpu.coreShare
 	} else {
-		m.restore(m.cpu.utilization, elapsed)
+		m.restore(m.cpu.utilization, m.isBusy(), elapsed)
 	}
 	m.updateTransferRate(elapsed)
 	m.updateStreamingShare(elapsed)

@@ -45,3 +45,15 @@ func TestVideoAndChunksReturnWhenAQuotaEnds(t *testing.T) {
 	n.run(streamingRecoveryTime, 0.5, false)
 	assert.InDelta(t, 1, n.machine.GetStreamingShare(), 0)
 }
+
+func TestOnlyLowestRenditionsReturnToANodeThatFillsItsQuota(t *testing.T) {
+	n := newLoadedNode()
+	n.run(5*time.Second, 0.5, false)
+	n.state.Quota = 0.1
+	n.run(5*time.Second, n.state.Quota, false)
+	assert.InDelta(t, 1, float64(n.machine.GetCutoff()), 0.05, "the cutoff without lag")
+
+	n.state.Lag = 2 * BusyLag
+	n.run(10*time.Second, 0.95*n.state.Quota, false)
+	assert.InDelta(t, 1, float64(n.machine.GetCutoff()), 0.05, "the cutoff of a busy node")
+}

@@ -13,7 +13,8 @@ const (
 	// A Cutoff falls by up to maxShedRate ranks a second, and by a quarter of that among the lowest renditions, which have no substitute.
 	maxShedRate = 4.0
 	// It rises by maxRestoreRate ranks a second, and more slowly as the utilization passes from maxUtilization to 1.
-	maxRestoreRate = 1.0
+	// Lowest renditions return with at least minLowestRestoreShare of that rate.
+	maxRestoreRate, minLowestRestoreShare = 1.0, 0.25
 )
 
 // Cutoff limits the live video that an origin takes from its hosts, in the order of the links' priorities.
@@ -49,8 +50,14 @@ func (s *shedder) shed(lag, elapsed time.Duration) {
 	}
 }
 
-func (s *shedder) restore(utilization float64, elapsed time.Duration) {
+// restore raises the cutoff. Near a utilization of 1, which is noisy and hides how much work waits, only isBusy shows whether there is room.
+func (s *shedder) restore(utilization float64, isBusy bool, elapsed time.Duration) {
 	spareShare := min(max((1-utilization)/(1-maxUtilization), 0), 1)
+	if isBusy && utilization > maxUtilization {
+		spareShare = 0
+	} else if s.cutoff < 1 {
+		spareShare = max(spareShare, minLowestRestoreShare)
+	}
 	if s.cutoff += Cutoff(spareShare * maxRestoreRate * elapsed.Seconds()); s.cutoff >= Cutoff(s.rankCount) {
 		s.cutoff = NoCutoff
 	}

@@ -12,8 +12,8 @@ import (
 
 const narrowCapSettledAt, narrowCapEnd = faultStart + 20*time.Second, faultStart + 80*time.Second
 
-// runNarrowCap sends one channel out of a capped region. Its audio takes one link, its video two, and six idle links share the cap.
-func runNarrowCap(t *testing.T, seed uint64, limit conditions) (loads []*workload) {
+// runNarrowCap sends one channel out of a capped region. Its audio takes one link, its video two, and idleLinkCount idle links share the cap.
+func runNarrowCap(t *testing.T, seed uint64, idleLinkCount int, limit conditions) (loads []*workload) {
 	n := newNetwork(t, seed)
 	loads = []*workload{n.startWorkload(65 * ms), n.startWorkload(70 * ms)}
 	loads[1].omitsAudio = true
@@ -21,7 +21,7 @@ func runNarrowCap(t *testing.T, seed uint64, limit conditions) (loads []*workloa
 		w.addChannels(1, []float64{0.11, 0.32, 0.9})
 		n.trace(w)
 	}
-	for range 6 {
+	for range idleLinkCount {
 		n.startWorkload(80 * ms)
 	}
 	n.during(faultStart, narrowCapEnd, limit)
@@ -42,7 +42,7 @@ func TestLinksBehindANarrowCapKeepAudioAndSettleOnOneCutoff(t *testing.T) {
 		for seed := range max(*seedCount, 3) {
 			t.Run(fmt.Sprintf("%g/%d", mbps, seed), func(t *testing.T) {
 				t.Parallel()
-				loads, stopCount := runNarrowCap(t, seed, conditions{mbps: mbps}), 0
+				loads, stopCount := runNarrowCap(t, seed, 6, conditions{mbps: mbps}), 0
 				for _, w := range loads {
 					for _, count := range w.countStops(narrowCapSettledAt, narrowCapEnd) {
 						stopCount += count
@@ -62,10 +62,10 @@ func TestLinksBehindANarrowCapKeepAudioAndSettleOnOneCutoff(t *testing.T) {
 	}
 }
 
-// Heartbeats, acknowledgements and packet headers of a region's links take about as much as one channel's audio.
+// Heartbeats, acknowledgements and packet headers of a region's links take about 100 kbit/s in the default topology, as 18 links do here.
 func TestRegionWithOneChannelKeepsAudioAtTwiceItsBitrate(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-16", func(t *testing.T) {
-		assertAudioIsInTime(t, runNarrowCap(t, 0, conditions{mbps: twiceTheAudio(1)}))
+		assertAudioIsInTime(t, runNarrowCap(t, 0, 16, conditions{mbps: twiceTheAudio(1)}))
 	})
 }
 
