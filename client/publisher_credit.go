@@ -25,9 +25,10 @@ func (s *sender) addCredit(credit publish.Credit) {
 }
 
 // awaitsOrigin reports whether the origin, and not the uplink, delays the unacknowledged frames: it withholds credit, or has them all.
+// An origin without a session resumes a replaced host only once the show has ended.
 func (s *sender) awaitsOrigin(frames *backlog) bool {
 	for range s.listBacklog(frames) {
-		return s.requestedBytes > 0
+		return s.requestedBytes > 0 || s.isReplaced && !s.isResumed
 	}
 	return true
 }

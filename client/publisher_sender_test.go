@@ -51,6 +51,17 @@ func TestHostResumesAtTheLivePointAndSendsItsBacklogAgainstCredit(t *testing.T) 
 	require.Equal(t, []sentFrame{{TrackAudio, 498}, {TrackAudio, 499}, {low, 0}, {low, 0}}, video, "audio, and then a header with its data")
 }
 
+func TestBacklogOfAReplacedHostDoesNotAgeBeforeTheResume(t *testing.T) {
+	frames, lanes := fillBacklog(100, TrackAudio), newSender(1, currentRoute)
+	lanes.start(frames, time.Minute)
+	lanes.markReplaced(frames)
+	lanes.takeFrames(frames, time.Minute)
+	require.True(t, lanes.awaitsOrigin(frames))
+	lanes.isResumed = true
+	lanes.addCredit(publish.Credit{Bytes: lanes.planCreditRequest(frames)})
+	require.False(t, lanes.awaitsOrigin(frames), "only the uplink delays the frames")
+}
+
 func TestFramesOfAShortFailoverStayLive(t *testing.T) {
 	frames, lanes := fillBacklog(4, TrackAudio), newSender(1, currentRoute)
 	lanes.start(frames, maxLiveLag)

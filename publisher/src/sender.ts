@@ -106,9 +106,12 @@ export class Sender {
     this.skipFrames(Math.max(startedAt - MAX_LIVE_LAG, backlog.resumedAt));
   }
 
-  /** Reports whether the origin, and not the uplink, delays the unacknowledged frames: it withholds credit, or has them all. */
+  /**
+   * Reports whether the origin, and not the uplink, delays the unacknowledged frames: it withholds credit, or has them all.
+   * An origin without a session resumes a replaced host only once the show has ended.
+   */
   awaitsOrigin(): boolean {
-    return this.requestedBytes > 0 || this.listBacklog().next().done === true;
+    return this.requestedBytes > 0 || (this.isReplaced && !this.isResumed) || this.listBacklog().next().done === true;
   }
 
   /** Makes every frame backlog. */

@@ -183,6 +183,24 @@ for (const origin of ["current", "earlier release"] as const) {
   });
 }
 
+test("the backlog of a replaced publisher does not age while it waits for the Resume", async (context) => {
+  const { cluster, publisher, run } = await startShow(context);
+  await run(2000);
+  for (const url of cluster.replicaUrls) cluster.silentUrls.add(url);
+  await run(10_000);
+  const writtenBeforeReturn = publisher.getStats().writtenFrames;
+  cluster.replacedOrigin = "current";
+  cluster.withholdsResume = true;
+  cluster.silentUrls.clear();
+  await run(5000);
+  await cluster.advance(7 * 60_000);
+  cluster.withholdsResume = false;
+  cluster.moveOrigin("ws://b");
+  await cluster.advance(10_000);
+  assert.ok(publisher.getStats().savedFrames >= writtenBeforeReturn);
+  assert.equal((await publisher.done)?.code, "replaced");
+});
+
 test("a backlog does not age while it waits for credit", async (context) => {
   const { cluster, run, finish } = await startShow(context);
   await run(2000);

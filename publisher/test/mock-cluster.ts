@@ -42,6 +42,7 @@ export class MockCluster {
   readonly silentUrls = new Set(["ws://down"]);
   losesAcknowledgements = false;
   withholdsCredit = false;
+  withholdsResume = false;
   /** Fragments are only counted in unsavedVideoBytes. */
   starvesVideo = false;
   unsavedVideoBytes = 0;
@@ -156,7 +157,7 @@ export class MockCluster {
     } else if (type === 7) {
       socket.epoch = second;
       this.sessions.add(third);
-      if (socket.lane === 0) this.send(socket, 14, first, second);
+      if (socket.lane === 0 && !this.withholdsResume) this.send(socket, 14, first, second);
     } else if (type === 9 && isCurrent) {
       const [identity, header] = [`${first}/${third}`, body.subarray(0, -1).toString("hex")];
       assert.equal(header, this.frames.get(identity) ?? header, `frame ${identity} has changed`);
