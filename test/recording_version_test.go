@@ -40,12 +40,13 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 	t.Parallel()
 	const origin = "east-regional-0"
 	followers := []string{"west-regional-0", "north-regional-0"}
-	api := newAPIClient(t, startCluster(t, launcher.Options{}))
+	api := newAPIClient(t, startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 10 * time.Second }}))
 	for _, name := range followers {
 		api.fillDisk(name)
 	}
 	var publisher atomic.Pointer[client.Publisher]
-	startHost(t, api.Cluster, createChannel(t, api.Cluster, "shop", "east"), func(options *host.Options) {
+	channel := createChannel(t, api.Cluster, "shop", "east")
+	startHost(t, api.Cluster, channel, func(options *host.Options) {
 		useLowBitrates(options)
 		options.OnStart = publisher.Store
 	})
@@ -61,6 +62,7 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 		node, _ := api.FindNode(name)
 		callAdmin(node, "disk", map[string]int64{})
 	}
+	api.waitForShowState("shop", "ended")
 	survivors := slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == origin })
 	for _, node := range survivors {
 		callAdmin(node, "clock", map[string]int64{"step_ms": (10 * time.Minute).Milliseconds()})
@@ -76,6 +78,7 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 	const path = "GET /v1/channels/shop/recording."
 	final := api.waitForManifest(path+"json"+query, func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
 	require.NotEmpty(t, final.AbsentParts)
+	whole := api.waitForManifest(path+"json", func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
 
 	require.NoError(t, api.Restart(t.Context(), origin, ""))
 	api.waitForManifest(path+"json"+query+"&absent_parts=none", func(manifest recording.Manifest) bool { return len(manifest.Parts) > len(final.Parts) })
@@ -83,6 +86,16 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 		require.Equal(t, final.SHA256, api.waitForManifest(path+"json"+parameters, func(recording.Manifest) bool { return true }).SHA256)
 		require.Equal(t, final.SHA256, fmt.Sprintf("%x", sha256.Sum256(api.call(http.StatusOK, path+"mp4"+parameters, ""))))
 	}
+	require.Equal(t, whole.SHA256, api.waitForManifest(path+"json", func(recording.Manifest) bool { return true }).SHA256)
+
+	// A range without an end follows the next show, and then has the returned frames too.
+	startHost(t, api.Cluster, channel, useLowBitrates)
+	api.waitForManifest(path+"json", func(manifest recording.Manifest) bool {
+		return manifest.To.After(whole.To.Add(5*time.Second)) && manifest.Parts[0].Index == whole.Parts[0].Index &&
+			slices.ContainsFunc(manifest.Parts, func(part recording.Part) bool {
+				return part.Track.IsVideo() && part.Index < whole.Parts[len(whole.Parts)-1].Index
+			})
+	})
 }
 
 func TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain(t *testing.T) {

@@ -32,6 +32,8 @@ The parameter left two faults. The same URL still changed. And the returning nod
 
 **Fix.** The field also has the end of the log that the export read. The decision that all replicas must share is taken by the registry, and only when it matters: an export of a range that is over first asks the holders for unsaved media. If one does not answer, or a part is absent, it stores the field in the channel's record, and later exports of the same range use it. If a replica is still saving such media, the answer is provisional and nothing is stored, so frames that viewers saw are not left out just after an outage. `absent_parts=none` gives everything, and so does any other range.
 
+The first version stored nothing for a range without `to`, so the tester's original case still failed. Such a range is now over once its last show has ended and its last frame is 6 minutes old. Its version holds until the log has another show or later frames.
+
 | Option, rejected by reasoning | Why not |
 |---|---|
 | Store a version for each checksum, and look it up by a parameter | Both sides of a dispute would still get different files from one URL |

@@ -45,14 +45,22 @@ type versionedExport struct {
 	// isRepeated is true if the request or the channel's record has selected the version.
 	isRepeated  bool
 	requestedAt time.Time
-	// lateMedia is from before the index was read.
+	// isOver is true if no host can add frames to the range, other than by another show in a range without an end.
+	isOver bool
+	// outdatedVersion is the stored version of a range without an end that has got later media, or "".
+	outdatedVersion string
+	// lateMedia is from before the export's parts were read, and its entries unless the range has no end.
 	lateMedia replica.LateMedia
+}
+
+func hasSameRange(a, b cluster.RecordingVersion) bool {
+	return a.From.Equal(b.From) && a.To.Equal(b.To) && a.Rendition == b.Rendition
 }
 
 // findStoredVersion returns the AbsentParts that channel has for the range of key, or "".
 func findStoredVersion(channel *cluster.Channel, key cluster.RecordingVersion) string {
 	for _, stored := range channel.RecordingVersions {
-		if stored.From.Equal(key.From) && stored.To.Equal(key.To) && stored.Rendition == key.Rendition {
+		if hasSameRange(stored, key) {
 			return stored.AbsentParts
 		}
 	}
@@ -63,19 +71,36 @@ func findStoredVersion(channel *cluster.Channel, key cluster.RecordingVersion) s
 func (s *Server) planExport(r *http.Request, channel *cluster.Channel, selection recording.Range, saved recording.Store) (_ *versionedExport, err error) {
 	export := &versionedExport{channel: channel, requestedAt: s.env.Transport.Now()}
 	export.key = cluster.RecordingVersion{From: selection.From.UTC(), To: selection.To.UTC(), Rendition: selection.Rendition.String()}
+	requested := r.URL.Query().Get("absent_parts")
+	text := cmp.Or(requested, findStoredVersion(channel, export.key))
+	err = s.planVersion(r.Context(), export, selection, saved, text)
+	if requested == "" && selection.To.IsZero() && export.store != nil && export.store.GetLogEnd().HasLaterMedia {
+		export.outdatedVersion = text
+		err = s.planVersion(r.Context(), export, selection, saved, "")
+	}
+	return export, err
+}
+
+// planVersion plans export for text, which is a value of absent_parts, or "" for a version that may become final.
+func (s *Server) planVersion(ctx context.Context, export *versionedExport, selection recording.Range, saved recording.Store, text string) (err error) {
 	var version recording.Version
-	text := cmp.Or(r.URL.Query().Get("absent_parts"), findStoredVersion(channel, export.key))
 	if export.isRepeated = text != ""; text != noAbsentParts {
 		if version, err = recording.ParseVersion(text); err != nil {
-			return nil, httpjson.Errorf(http.StatusBadRequest, "absent_parts must be %s or a value from recording.json: %v", noAbsentParts, err)
+			return httpjson.Errorf(http.StatusBadRequest, "absent_parts must be %s or a value from recording.json: %v", noAbsentParts, err)
 		}
 	}
 	if !export.isRepeated && isRangeOver(selection.To, 0, export.requestedAt) {
-		export.lateMedia = s.parts.FindLateMedia(r.Context(), channel, selection.From, selection.To)
+		export.lateMedia = s.parts.FindLateMedia(ctx, export.channel, selection.From, selection.To)
 	}
 	export.store = recording.NewRepeatableStore(saved, version)
-	export.Export, err = recording.Plan(r.Context(), export.store, selection)
-	return export, err
+	if export.Export, err = recording.Plan(ctx, export.store, selection); err != nil || export.isRepeated {
+		return err
+	}
+	export.isOver = isRangeOver(selection.To, export.BacklogDelay, export.requestedAt)
+	if end := export.store.GetLogEnd(); selection.To.IsZero() && end.EndsShow && isRangeOver(end.MediaEnd, end.BacklogDelay, export.requestedAt) {
+		export.isOver, export.lateMedia = true, s.parts.FindLateMedia(ctx, export.channel, selection.From, end.MediaEnd)
+	}
+	return nil
 }
 
 // isRangeOver reports whether no host can add frames to the range that ends at to.
@@ -85,7 +110,7 @@ func isRangeOver(to time.Time, backlogDelay time.Duration, now time.Time) bool {
 
 // finalizeExport takes an export that is completely written. It reports whether the file may change although its range is over.
 func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (mayChange bool, _ error) {
-	if export.isRepeated || !isRangeOver(export.key.To, export.BacklogDelay, export.requestedAt) {
+	if !export.isOver {
 		return false, nil
 	} else if export.lateMedia.IsPending {
 		return true, nil
@@ -95,7 +120,7 @@ func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (m
 	if !export.lateMedia.IsUnknown && !export.store.IsIncomplete() {
 		// The export may have brought the directory up to date.
 		latest := s.env.Directory.GetChannelRecord(export.channel.ID)
-		if stored := findStoredVersion(&latest, version); stored != "" && stored != version.AbsentParts {
+		if stored := findStoredVersion(&latest, version); stored != "" && stored != version.AbsentParts && stored != export.outdatedVersion {
 			return false, errOtherVersion
 		}
 		return false, nil
@@ -106,7 +131,7 @@ func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (m
 		if channel.GetFirstGeneration() != export.channel.GetFirstGeneration() {
 			return fmt.Errorf("channel %q has been deleted and created again", channel.ID)
 		}
-		return s.addVersion(channel, version)
+		return s.addVersion(channel, version, export.outdatedVersion)
 	})
 	if errors.Is(err, errOtherVersion) {
 		return false, err
@@ -116,17 +141,17 @@ func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (m
 	return err != nil, nil
 }
 
-// addVersion adds version to channel. To make room, it removes those whose media has expired.
-func (s *Server) addVersion(channel *cluster.Channel, version cluster.RecordingVersion) error {
+// addVersion adds version to channel, in place of one with the AbsentParts outdated. To make room, it removes those whose media has expired.
+func (s *Server) addVersion(channel *cluster.Channel, version cluster.RecordingVersion, outdated string) error {
 	if stored := findStoredVersion(channel, version); stored == version.AbsentParts {
 		return nil
-	} else if stored != "" {
+	} else if stored != "" && stored != outdated {
 		return errOtherVersion
 	}
-	versions := append(slices.Clone(channel.RecordingVersions), version)
+	versions := append(slices.DeleteFunc(slices.Clone(channel.RecordingVersions), func(stored cluster.RecordingVersion) bool { return hasSameRange(stored, version) }), version)
 	if measureVersions(versions) > maxVersionBytes && !s.archiveProbe.HasArchive(channel) {
 		cutoff := s.env.Transport.Now().Add(-s.env.Config.Retention - media.BacklogReach)
-		versions = slices.DeleteFunc(versions, func(stored cluster.RecordingVersion) bool { return stored.To.Before(cutoff) })
+		versions = slices.DeleteFunc(versions, func(stored cluster.RecordingVersion) bool { return !stored.To.IsZero() && stored.To.Before(cutoff) })
 	}
 	if channel.RecordingVersions = versions; measureVersions(versions) > maxVersionBytes {
 		return errTooManyVersions

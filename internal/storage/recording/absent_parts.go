@@ -110,6 +110,7 @@ type RepeatableStore struct {
 	// scannedEnd follows the last entry that ScanIndex has returned. omitsEntries is true once it has stopped at endIndex.
 	scannedEnd   uint64
 	omitsEntries bool
+	logEnd       LogEnd
 }
 
 // NewRepeatableStore returns store without what version lacks.
@@ -138,8 +139,11 @@ func (s *RepeatableStore) ReadPart(ctx context.Context, key media.PartKey) (payl
 func (s *RepeatableStore) ScanIndex(ctx context.Context, channel string, from, to time.Time) iter.Seq2[*media.IndexRecord, error] {
 	return func(yield func(*media.IndexRecord, error) bool) {
 		for record, err := range s.Store.ScanIndex(ctx, channel, from, to) {
-			if err == nil && !s.admitEntry(record.Entry.Index) {
-				return
+			if err == nil && !s.admitRecord(record) {
+				if !to.IsZero() || s.GetLogEnd().HasLaterMedia {
+					return
+				}
+				continue
 			} else if err == nil && s.excluded.contains(media.PartKey{Track: media.TrackAudio, Index: record.Entry.Index}) {
 				record = &media.IndexRecord{Entry: record.Entry, OriginState: record.OriginState}
 			}
@@ -150,16 +154,26 @@ func (s *RepeatableStore) ScanIndex(ctx context.Context, channel string, from, t
 	}
 }
 
-// admitEntry notes that a scan has reached index, and reports whether the version has that entry.
-func (s *RepeatableStore) admitEntry(index uint64) bool {
+// admitRecord notes that a scan has reached record, and reports whether the version has it.
+func (s *RepeatableStore) admitRecord(record *media.IndexRecord) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index >= s.endIndex {
+	if index := record.Entry.Index; index >= s.endIndex {
 		s.omitsEntries = true
+		s.logEnd.addOmittedRecord(record)
 		return false
+	} else if index >= s.scannedEnd {
+		s.scannedEnd = index + 1
+		s.logEnd.addEntry(&record.Entry)
 	}
-	s.scannedEnd = max(s.scannedEnd, index+1)
 	return true
+}
+
+// GetLogEnd returns what the scans so far have shown. It is complete after a scan without an end.
+func (s *RepeatableStore) GetLogEnd() LogEnd {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.logEnd
 }
 
 // IsIncomplete reports whether a part was absent, or the version has left out a saved entry.
