@@ -86,3 +86,26 @@ func TestBacklogThatWaitsForCreditIsSavedAndFoundAtAnyAge(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedHostIsAcknowledgedAfterALongWaitForTheDisks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 0))
+		c := newCluster(t, random, streamingOptions{chunkRandom: random, maxChunkFlush: 5 * time.Millisecond})
+		first := encoderRun{Duration: 10 * time.Second, RenditionCount: 1, FrameRate: 15, KeyframeInterval: time.Second}
+		second := encoderRun{Transition: replaceHost, Pause: time.Second, Duration: 9 * time.Minute, RenditionCount: 1, FrameRate: 15, KeyframeInterval: time.Second}
+		h := &host{cluster: c, finishTimeout: 15 * time.Minute}
+		c.neverSheds = true
+		c.schedule(8*time.Second, func() {
+			for _, n := range c.nodes {
+				if n != c.findOrigin() {
+					n.slowUntil = c.startTime.Add(8 * time.Minute)
+				}
+			}
+		})
+		h.runShow(t, []encoderRun{first, second}, 5*time.Second)
+		for _, frame := range slices.Concat(h.frames[:]...) {
+			require.True(t, frame.isSaved, "%s is not acknowledged as saved", frame)
+		}
+	})
+}

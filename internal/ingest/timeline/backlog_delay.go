@@ -36,13 +36,20 @@ func (c *Cutter) NoteCreditWait(now time.Time) {
 
 // noteUnsavedSlots makes the delay cover the slots that this origin has appended. Its log saves them, or it ends.
 func (c *Cutter) noteUnsavedSlots(now time.Time) {
-	var oldestAge time.Duration
-	for key, ranges := range c.session.unsaved {
+	c.coverAge(c.findUnsavedAge(c.session, now), now)
+	for _, restored := range c.restored {
+		c.coverAge(c.findUnsavedAge(restored, now), now)
+	}
+}
+
+// findUnsavedAge returns the age of the oldest unsaved slot that this origin has appended for session, or 0.
+func (c *Cutter) findUnsavedAge(session *session, now time.Time) (oldestAge time.Duration) {
+	for key, ranges := range session.unsaved {
 		if key.index >= c.options.NextIndex && ranges[0].part == nil {
 			oldestAge = max(oldestAge, now.Sub(ranges[0].changedAt))
 		}
 	}
-	c.coverAge(oldestAge, now)
+	return oldestAge
 }
 
 // coverAge makes the delay cover a slot that is unsaved for age, or a live frame that a slow uplink delivers at that age.

@@ -125,7 +125,9 @@ func (c *Cutter) requireRestored(sessionID uint64, now time.Time) *session {
 	return restored
 }
 
-// expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer.
+// expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer, and whose slots are saved.
 func (c *Cutter) expireRestored(now time.Time) {
-	maps.DeleteFunc(c.restored, func(_ uint64, restored *session) bool { return now.Sub(restored.startedAt) > resendWindow })
+	maps.DeleteFunc(c.restored, func(_ uint64, restored *session) bool {
+		return now.Sub(restored.startedAt) > resendWindow && c.findUnsavedAge(restored, now) == 0
+	})
 }
