@@ -72,7 +72,7 @@ func buildJobs(ctx context.Context, settings options, buildDirectory string) ([]
 	for index, line := range lines {
 		whole := job{binary: filepath.Join(buildDirectory, fmt.Sprintf("%d.test", index)), environment: []string{"LIVEDGE_TEST_BINARY=" + product}}
 		whole.importPath, whole.directory, _ = strings.Cut(strings.TrimSpace(line), " ")
-		if !diskPattern.MatchString(whole.importPath) {
+		if !settings.usesDisk && !diskPattern.MatchString(whole.importPath) {
 			// On a shared disk, a node's flush waits for the writes of the compiler and of other jobs.
 			whole.environment = append(whole.environment, "TMPDIR=/dev/shm")
 		}

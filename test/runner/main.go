@@ -7,7 +7,7 @@
 // their state in the race detector, which crashes if two threads run timers that are due at once.
 // The runner needs taskset, and starts in the module's root directory:
 //
-//	go run ./test/runner [-race] [-isolate] [-run PATTERN] [PACKAGE...]
+//	go run ./test/runner [-race] [-isolate] [-disk] [-run PATTERN] [PACKAGE...]
 package main
 
 import (
@@ -26,6 +26,7 @@ func main() {
 	var settings options
 	flag.BoolVar(&settings.hasRaceDetector, "race", false, "enable the race detector")
 	flag.BoolVar(&settings.isolatesNetwork, "isolate", false, "give each job its own network namespace, so that tests with fixed ports cannot collide (needs root)")
+	flag.BoolVar(&settings.usesDisk, "disk", false, "keep every test's files in TMPDIR, not in /dev/shm, so that nodes wait for real flushes")
 	flag.BoolVar(&settings.isVerbose, "v", false, "print the output of tests that pass")
 	flag.IntVar(&settings.coresPerGroup, "cores", 4, "cores for each job in real time without a browser")
 	pattern := flag.String("run", "", "run only the top-level tests that match this regular expression")
@@ -45,10 +46,10 @@ func main() {
 }
 
 type options struct {
-	hasRaceDetector, isolatesNetwork, isVerbose bool
-	coresPerGroup                               int
-	testPattern                                 *regexp.Regexp
-	packagePatterns                             []string
+	hasRaceDetector, isolatesNetwork, usesDisk, isVerbose bool
+	coresPerGroup                                         int
+	testPattern                                           *regexp.Regexp
+	packagePatterns                                       []string
 }
 
 func runTests(ctx context.Context, settings options) error {
