@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -154,7 +155,17 @@ func requireRanks(t require.TestingT, tracks [][]writtenPicture, renditions []te
 
 var testWidths = []int{1280, 960, 640, 480, 320}
 
-func TestLateRenditionsTakeTheirRanksAndLoseNoPicture(t *testing.T) {
+func TestLateRenditionsTakeTheirRanksAndLoseNoPicture(t *testing.T) { checkLateRenditions(t, false) }
+
+func TestFiveLateRenditionsAlwaysTakeTheirRanks(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-13", func(t *testing.T) {
+		require.NoError(t, flag.Set("rapid.nofailfile", "true"))
+		checkLateRenditions(t, true)
+	})
+}
+
+// checkLateRenditions requires the ranks of five renditions that cannot exchange tracks only if requiresAllRanks.
+func checkLateRenditions(t *testing.T, requiresAllRanks bool) {
 	property.Check(t, func(t *rapid.T) {
 		const endIndex, lastStart, maxLag = 400, 150, 400 * time.Millisecond
 		hasAlignedKeyframes := rapid.Bool().Draw(t, "aligned keyframes")
@@ -169,7 +180,7 @@ func TestLateRenditionsTakeTheirRanksAndLoseNoPicture(t *testing.T) {
 		}
 		tracks := publishRenditions(t, renditions)
 		delayedCount := requireAllPictures(t, tracks, renditions)
-		if len(renditions) == media.MaxRenditions && (!hasAlignedKeyframes || delayedCount > 0) {
+		if !requiresAllRanks && len(renditions) == media.MaxRenditions && (!hasAlignedKeyframes || delayedCount > 0) {
 			// Five renditions exchange tracks only at coinciding keyframes, and the fifth may find its track used for as long as it lags.
 			require.LessOrEqual(t, delayedCount, int(maxLag/testPictureInterval)+1)
 			return
