@@ -9,6 +9,7 @@ import (
 	"github.com/sobel-market/livedge/internal/control/auth"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/control/plan"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -213,7 +214,10 @@ func (e *exchange) openChannel(request *httpserver.Request, id string) *failure 
 	case isClosed:
 		return failureClosed
 	}
-	if isNewJoin {
+	// A session's admission covers the stream that follows it. startPush removes the join of a resumed push response that has audio.
+	isStream := e.resource == resourceMultivariant || e.resource == resourceAudioOnly || e.resource == resourcePush && isNewJoin
+	hasSession := isStream && e.service.sessionJoins.removeOldestJoin(id) && e.service.health.Load().getCondition() == admission.Healthy
+	if isNewJoin && !hasSession {
 		if e.resource == resourceSession && e.join.awaitsShow && e.service.canDeferJoin(id, e.startTime) {
 			e.join.deferred = request.Clone()
 		} else if failure := e.checkJoin(request, record); failure != nil {

@@ -98,7 +98,7 @@ func (e *exchange) pollSession(output *httpserver.Output, current *view, now tim
 	}
 	if hasMedia {
 		if e.describeMedia(&session, current, now); e.join.isAdmitted {
-			e.service.sessionJoins.addJoin()
+			e.service.sessionJoins.addJoin(e.channel.id)
 		}
 	}
 	e.setWaitingJoin(false)

@@ -91,7 +91,7 @@ func (e *exchange) startPush(query []byte) *failure {
 		e.push.adaptive, e.push.adaptiveState.socket = &e.push.adaptiveState, e.join.socket
 	}
 	if e.countPushResponse(1); request.Resume && request.Tracks.Contains(media.TrackAudio) {
-		e.service.sessionJoins.removeOldestJoin()
+		e.service.sessionJoins.removeOldestJoin(e.channel.id)
 	}
 	return nil
 }

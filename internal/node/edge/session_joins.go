@@ -8,52 +8,60 @@ import (
 )
 
 const (
-	// sessionJoinIntervals is the number of admission samples within which a viewer opens its push response.
+	// sessionJoinIntervals is the number of admission samples within which a viewer opens its stream.
 	sessionJoinIntervals = 3
 	// sessionJoinBacklog is about how far behind the live edge livedge's players start over LL-HLS.
 	sessionJoinBacklog = 1500 * time.Millisecond
 )
 
-// sessionJoins counts the admitted viewers who have their session and no stream yet. A session
-// does not name its protocol, so one that no push response follows is taken for an LL-HLS join.
+// sessionJoins counts the admitted viewers who have their session and no stream yet. Requests do not identify their viewer, so the
+// channel's next stream takes a session's join. One that no push response or multivariant playlist follows is taken for an LL-HLS join.
 type sessionJoins struct {
 	mutex sync.Mutex // guards counts
-	// counts has the joins of each admission sample, oldest first.
-	counts [sessionJoinIntervals + 1]int
+	// counts has the joins of each admission sample by channel ID, oldest first.
+	counts [sessionJoinIntervals + 1]map[string]int
 }
 
-func (j *sessionJoins) addJoin() {
+func (j *sessionJoins) addJoin(channelID string) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.counts[sessionJoinIntervals]++
+	if j.counts[sessionJoinIntervals] == nil {
+		j.counts[sessionJoinIntervals] = map[string]int{}
+	}
+	j.counts[sessionJoinIntervals][channelID]++
 }
 
-// removeOldestJoin takes a new push viewer, which counts by itself.
-func (j *sessionJoins) removeOldestJoin() {
+// removeOldestJoin takes a new stream, which counts by itself. It reports whether channelID had a join.
+func (j *sessionJoins) removeOldestJoin(channelID string) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	for index, count := range j.counts {
-		if count > 0 {
-			j.counts[index]--
-			return
+	for _, counts := range j.counts {
+		if counts[channelID] > 0 {
+			counts[channelID]--
+			return true
 		}
 	}
+	return false
 }
 
-// advanceInterval returns the joins that still wait for a push response, and those that no longer do.
+// advanceInterval returns the joins that still wait for a stream, and those that no longer do.
 func (j *sessionJoins) advanceInterval() (pendingCount, expiredCount int) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	expiredCount = j.counts[0]
+	for _, count := range j.counts[0] {
+		expiredCount += count
+	}
 	copy(j.counts[:], j.counts[1:])
-	j.counts[sessionJoinIntervals] = 0
-	for _, count := range j.counts {
-		pendingCount += count
+	j.counts[sessionJoinIntervals] = nil
+	for _, counts := range j.counts {
+		for _, count := range counts {
+			pendingCount += count
+		}
 	}
 	return pendingCount, expiredCount
 }
 
-// sampleSessionJoins returns the joins that may still open a push response, and records the others. It runs once for each admission sample.
+// sampleSessionJoins returns the joins that may still open a stream, and records the others. It runs once for each admission sample.
 func (s *Service) sampleSessionJoins() int {
 	const age time.Duration = sessionJoinIntervals * admission.Interval
 	pendingCount, expiredCount := s.sessionJoins.advanceInterval()

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,31 @@ func TestViewerWithASessionAndAPushResponseCountsOnce(t *testing.T) {
 		f.service.admission.update(httpserver.Lag{})
 	}))
 	require.Equal(t, http.StatusServiceUnavailable, f.get("session").status)
+}
+
+func TestViewerWhoOpensAURLOfItsSessionCountsOnceAndIsNotRefused(t *testing.T) {
+	const capacity = 10
+	for _, path := range []string{"push?tracks=audio,v0", "index.m3u8", "audio.m3u8", "index.m3u8?from=1"} {
+		t.Run(path, func(t *testing.T) {
+			f := newSessionFixture(t, capacity)
+			require.Equal(t, capacity, f.countAdmitted("session", capacity, func() {
+				f.service.admission.update(httpserver.Lag{})
+				if strings.HasPrefix(path, "push") {
+					f.openPush("%s", path).readMessage()
+				} else {
+					require.Equal(t, http.StatusOK, f.get("%s", path).status)
+				}
+				f.service.admission.update(httpserver.Lag{})
+			}))
+			require.Equal(t, http.StatusServiceUnavailable, f.get("session").status)
+			require.Equal(t, http.StatusServiceUnavailable, f.get("index.m3u8").status, "a session admits one stream")
+		})
+	}
+}
+
+func TestSessionAdmitsNoStreamOfAnotherChannel(t *testing.T) {
+	f := newSessionFixture(t, 1)
+	f.service.sessionJoins.addJoin("other")
+	f.service.admission.update(httpserver.Lag{})
+	require.Equal(t, http.StatusServiceUnavailable, f.get("index.m3u8").status)
 }
