@@ -31,6 +31,8 @@ The review proposed converting through `Periods`. A period has only its latest c
 
 With that alone, program times were wrong by the overlap for the rest of its segment, and the watch page lists bids by them. A segment now also starts where a new session does.
 
+The tester's case then had 4 of 60 bids 3 s from their picture. They preceded the second host's first frame, and were extrapolated from it into the end of the overlap. Such a bid now takes its time in the replaced host's period (`TestBidFromBeforeAnOverlappingHostIsAtThePictureOfTheReplacedOne`).
+
 **Cost.** Each late frame of an overlap revises the later segments, at most those of the backlog's reach. A segment can exceed 12 s, and the target duration then rises, also in the playlist of a running show. Shows from before rule version 2 stay as they are.
 
 **Test.** `TestOverlappingHostsPlayOneAfterTheOther` draws overlaps of up to 17 s from both sides, and saves their backlogs in any order. It failed at its first draw.

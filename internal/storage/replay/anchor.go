@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
 
 // Positions follow capture time only within a period, so each conversion uses the nearest frames.
@@ -48,6 +51,17 @@ func findPosition(anchors []anchor, captureTime time.Time, session uint64) time.
 		return a.getDistance(a.getPosition(captureTime))
 	}
 	return slices.MinFunc(anchors, func(a, b anchor) int { return cmp.Compare(getCost(a), getCost(b)) }).getPosition(captureTime)
+}
+
+// findEventPosition is findPosition, except that a time before the session that starts the segment is one of the previous session, which may overlap it.
+func (i *Input) findEventPosition(anchors []anchor, eventTime time.Time, session uint64) time.Duration {
+	position, periods := findPosition(anchors, eventTime, session), i.plan.Periods
+	first := slices.IndexFunc(periods, func(period catalog.Period) bool { return period.Start == i.plan.Start })
+	if position >= i.plan.Presentation.Start || first < 1 || periods[first-1].Session == periods[first].Session {
+		return position
+	}
+	previous := &periods[first-1]
+	return periods.GetPresentationTime(first-1, eventTime.Sub(media.GetSessionStart(previous.Session))-previous.CaptureOffset)
 }
 
 // findCaptureTime returns the capture time of position.

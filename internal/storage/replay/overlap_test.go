@@ -172,3 +172,19 @@ func TestBacklogOfAHostThatWasNeverLiveJoinsTheShowOfItsSuccessor(t *testing.T) 
 		})
 	}
 }
+
+func TestBidFromBeforeAnOverlappingHostIsAtThePictureOfTheReplacedOne(t *testing.T) {
+	log := newScriptedLog(t)
+	log.startSession(showStart)
+	log.saveEntries(6 * entriesPerSecond)
+	log.startSession(log.end.Add(-3 * time.Second))
+	record, parts := log.generateEntry()
+	// The bid has waited for an origin since before the second host started.
+	record.Entry.Events = []media.Event{{ID: "waiting", Type: "bid", Time: -500 * time.Millisecond, Data: []byte("1")}}
+	log.saveRecord(record, parts, "2")
+	log.saveEntries(2 * entriesPerSecond)
+	log.saveHold(1, true)
+	_, events := log.readReplay(log.shows.GetLatest())
+	position := slices.IndexFunc(events, func(event recording.Event) bool { return event.ID == "waiting" })
+	require.InDelta(t, 2.5, events[position].Offset, timingTolerance.Seconds())
+}

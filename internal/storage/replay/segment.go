@@ -122,7 +122,7 @@ func (i *Input) ListEvents() []recording.Event {
 				continue
 			}
 			eventTime := recording.GetEventTime(&record.Entry, event)
-			events = append(events, mp4file.NewEvent(event, eventTime, max(findPosition(anchors, eventTime, record.FindSession())-i.plan.Origin, 0)))
+			events = append(events, mp4file.NewEvent(event, eventTime, max(i.findEventPosition(anchors, eventTime, record.FindSession())-i.plan.Origin, 0)))
 		}
 	}
 	return events
