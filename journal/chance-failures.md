@@ -27,3 +27,16 @@ The first was the most likely to fail in CI, and pauses did not reveal it. A pla
 
 **Time.** Expected failures and planted bugs moved to `.ci/known-bugs`. An ordinary run still checks that each planted bug applies to the source. CI pins MinIO, and the dependencies of h2spec, which has no `go.mod`.
 `transport/link` and `ingest/timeline` start no goroutine, so the runner builds them without the race detector, like the simulation. Their shards fell from 760 s to 110 s in all, and CI's longest one from 279 s to 37 s.
+
+## A second search
+
+CI failed once more ([K79](bugs/k79-gateway-restart-test.md)). The tests without a browser that were added after 5237dcef then ran in about 2,700 processes, 6 to 20 at a time on 4 cores that were mostly 89 to 97% busy, with the race detector. Most had pauses of up to 60 to 150 ms.
+
+| Finding | Change |
+|---|---|
+| [The race detector crashes in `synctest` bubbles](bugs/k90-race-detector-crash-in-virtual-time.md) | Those tests run with one thread |
+| [A process's first synthetic frame was seconds late](bugs/k91-first-synthetic-frame-is-late.md) | The host starts after its source is ready. This was the cause for two tests of "Left unchanged" |
+| One property test had a random seed. Found by reading | `property.Check` |
+| Three tests gave nginx a port from the ephemeral range, after closing it. Found by reading | `servicetest.ReserveAddress` |
+
+`TestCallsSucceedWhenAllNodesDialAtOnce` did not fail with these shorter pauses. The browser, transcoder, SRT and encoder tests of "Left unchanged" were not repeated. `TestPausedFFmpegEndsTheConversion` failed 4 of 4 runs, because the injector's SIGCONT undid its SIGSTOP.

@@ -167,3 +167,59 @@ The tester of the speed work, a model, read the first six.
 | `TestResumedDownloadDoesNotJoinTwoVersions` | Its last step required a 206 for the requests of WRONG-37. It now resumes another client |
 | `TestIdleTimeAfterARestartIsNoLoss`, an expected failure | It required `off_air`, which the log cannot show. It requires the new cause `interrupted` |
 | `TestEventDoesNotWaitForTheMediaOfASlowUplink`, an expected failure | More inputs, a limit of 6 s in place of 8, and checks of the time and the frames |
+| The cutter's invariant "backlog frame is out of reach" | It adds the entry's backlog delay, as the format does. No earlier test of that simulation needed it |
+
+## A second reading of the changes without one
+
+The fixer of chance failures, a model, wrote none of these changes. It ran each original that it restored.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestStreamStaysTimelyWhileARelayIsSlowOnlyUnderLoad` (K50) | **Weaker.** Its replacements need a verdict of starvation, which a node that fills its stated cores does not give | The expected failure is back: 600 ms against 280 |
+| The detector's allowances | **Fitted to the results** | Two expected failures of LIVE-22 allow nothing. Of 200 verdicts, 11 and 21 are late under two of the faults, and 8 of 600 peaks starve a machine |
+| `background-steal.yaml` | **Easier input** | The second of those tests has its original stops of 30 and 50 ms. The original scenario moved nothing in virtual time with a third of its channels, and was not run on real processes again |
+| `starved-edge.yaml` | The same limits. Shorter stops are harder to detect, and the earlier code failed only with them | As strict |
+| `TestChannelWithUnsavedFramesCanBeDeleted` | The 503 was HANG-30. The record must still be ended and private, and also keyless | Stricter |
+| `TestGatewayKeepsItsBacklogWhenTheEncoderRestarts`, both changes | The first entry's tracks depended on the order of connections, and the last one's on the reconnect delay. It checks every session's tracks. Encoders that all leave during the outage are in `TestEncoderThatRestartsInAnOutageReplacesTheHostThatTookOver` | As strict |
+| `TestReplacedPublisherSavesItsBacklog` | More assertions, but **narrower:** the host returns at least 8 parts after its replacement | The original is back as `TestPublisherThatReturnsJustAfterItsReplacementSavesItsBacklog`, and passes |
+| `TestArchiveDirectoryThatIsNotMountedTakesNoFile` | Only the writes that must succeed are repeated, as the service repeats them | As strict on the refusals |
+| LOSS-37's 900 s | Sound for present hosts. **Looser** for those of 5237dcef, which keep a backlog for 5 minutes | The original is the expected failure `TestMinuteOfEarlierHostsBacklogIsSavedInTimeAt80PercentLoad` |
+| LOSS-35's input | **Easier.** An origin continues without the chunks of a replica that does not answer in time, so the original order can occur | The original is the expected failure `TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage` |
+| SEC-16's expectation | The original contradicted LOSS-36. The replacement was weaker, since earlier tokens opened the channel | `TestChannelThatReturnsFromItsDeletionRefusesEarlierTokens` covers that since its fix |
+| `regional-scaling.yaml` | The p95 stood for "streams 95% of its channels". With `--pin`, as the docs run it, all must stream. **Looser** without `--pin`, and on the tail of the delay, which only the budget bounds | Unchanged. Its published results use the new criterion |
+
+## A second reading of the last fixes' changes
+
+The same model read the removed and changed lines of the tests after 25d04083.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestVideoContinuesWhenAHostStopsItsTopRenditions` | **Weaker** without `-measure`. The original passed 6 of 6 runs, side by side on 4 cores, so it cannot be an expected failure | `.ci/known-bugs` runs it with `-measure`. Limits of a fraction of a second stay out of CI |
+| `TestLateRenditionsTakeTheirRanksAndLoseNoPicture` | Stricter on loss, **weaker** on the ranks of five renditions | The expected failure `TestFiveLateRenditionsAlwaysTakeTheirRanks` has the original's ranks |
+| `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity` | **Weaker:** cases that passed now fail, as the price of LOSS-44 | `TestPauseIsFollowedOnAConnectionThatIsNeverIdle` is an expected failure with exactly those cases |
+| `TestRegionWithOneChannelKeepsAudioAtTwiceItsBitrate`, an expected failure | A harder input, 16 idle links for 6 | The original passes, and is an ordinary test |
+| The lone replica's tests, and the two that wait for the second mark | **Weaker on availability.** The originals required an answer that a disk's loss could undo, which was LOSS-9. Stricter on loss | Unchanged |
+| `TestResumedDownloadDoesNotJoinTwoVersions`, `TestIdleTimeAfterARestartIsNoLoss` | The first required WRONG-37. The second required one of two causes that have the same log | As strict |
+| `TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt` | The last frames now need `ConfirmPause`, and are only recorded. It still requires every frame | As strict on loss. **Narrower:** viewers do not get those frames |
+| The SRT test's stream ID | Audio with video's stream ID is no valid transport stream | As strict |
+| `TestPicturesAfterALongPauseFollowNoSlate` | It accepts blank pictures, which are no IDR pictures, and forbids every dependence on a slate. No decoder checks that | As strict on slates |
+| The expected failures of WRONG-31, WRONG-32, WRONG-34, WRONG-41, LIVE-24, LIVE-30 and LOSS-30 | Each is an ordinary test with more inputs, or on real processes | As strict or stricter |
+| The restore tests with a suspension, the cutter's reach, and fixtures | They follow a fixed behaviour, the format or a signature | As strict |
+
+## Earlier relaxations that were left
+
+| Change | State |
+|---|---|
+| `P3.skip` accepts filler, and `P3.gap_cause` the end of a derived rendition | Kept. Filler excuses only the time that it covers, and the end only an impaired path, where a ladder step is allowed too |
+| `scarce-cpu.yaml`, `sobel-reduced.yaml` | **Not restored.** They need 32 idle cores and many machines, and were not run |
+| Failed handovers between load generators | Kept. One that breaks off runs at home, and its lateness counts against validity. The other comes at the run's end |
+| Two deleted expected failures of LOSS-10 | **Not restored.** They tested sessions of 0.4.0 through code that was replaced. LOSS-45 describes the faults |
+| `TestEdgeStepsDownWithoutARequest` | The original is the expected failure `TestStepDownOfWholePartsCostsOneSampleOfVideo` (K89): two samples lack video, in 5 of 5 runs |
+| The link tests' one seed | With 10 seeds, four cases of `TestFaults` miss their rate by up to 2%, two of the shares by 2 and 11%, and one of bulk by 11%. Two expected failures (K60) run them |
+| Four seeds of `test/frames` beyond CI's 150 | Not added. The schedules that they draw have changed since |
+| `TestBenchFailsWhenAudioDrifts` suspends for 9 s | As strict. Repeated pictures cover 3 s, so the original input no longer reaches the drift that it must detect |
+| Packages without the race detector | Still no `go` statement in them |
+| The smoke test's generator lag | `.ci/known-bugs` checks it. The seller's uplink times and hls.js's throttle **remain unchecked** without `-measure` |
+| Failover tests on a memory file system | `.ci/known-bugs` runs six of them on a real disk, where they pass, so they cannot be expected failures. CI does not: [other writers of its disk](browser-tests-on-slow-machines.md) have failed it once, and 46 passing runs here say little about that |
+| `transcode: off` for sellers and stock players | **Not restored.** A pause starts a derived rendition, whose barcode the recorder cannot read, so the tests would fail by chance. The other end-to-end tests of shows use the default |
+| The other easier inputs of the browser tests | **Not restored,** for the reasons in their sections above |

@@ -129,3 +129,7 @@ func TestMarginDoesNotDelayTheLowestRenditionsOfSeveralChannels(t *testing.T) {
 	assert.Positive(t, backoff.getMargin(now))
 	assert.Equal(t, bucketCount, backoff.findCutoff(now, demand, 0, 310), "the failed raise was of higher renditions")
 }
+
+func TestRegionWithOneChannelAndFewLinksKeepsAudioAtTwiceItsBitrate(t *testing.T) {
+	assertAudioIsInTime(t, runNarrowCap(t, 0, 6, conditions{mbps: twiceTheAudio(1)}))
+}
