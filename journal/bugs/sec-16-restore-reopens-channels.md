@@ -33,3 +33,5 @@ A channel that returns from a deletion refuses earlier tokens also with a direct
 - An API token that was revoked after the last copy of the state directory. The command has the same inputs with and without that revocation, and the token is the operator's only credential.
 - A self-signed token without `iat` has no age. Refusing it would refuse that signer's new tokens for good.
 - A lost host that boots has no link to the restored cluster, and cannot tell that from a partition, in which it must serve.
+
+**A regression, found by a tester, a model.** A restore from a regional directory, which the manual recommends, suspended viewers too, because only other directories counted as evidence. The backup now counts if it is one, as it would with `--regional-directory`. An old copy of a directory therefore reopens what was closed since. Test: `TestRestoreFromARegionalDirectoryKeepsViewersAccess`.

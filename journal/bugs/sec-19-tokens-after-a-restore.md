@@ -9,3 +9,5 @@
 **Cost.** A dropped channel that is created again needs new tokens.
 
 **Tests.** `TestBackupOfARunningClusterRestores`, `TestRestoreKeepsTheDeletionsOfIDsWithoutAChannel` and `TestChannelThatReturnsFromItsDeletionRefusesEarlierTokens`.
+
+**A regression, found by a tester, a model.** During the upgrade of a restored cluster, an API node of 5237dcef signed tokens without a cluster ID, and upgraded edges refused them for a new channel. Such a token is now compared by its time, so an error of the restoring machine's clock moves that limit. Test: `TestTokenWithoutAClusterIDIsValidIfItFollowsTheRestore`.

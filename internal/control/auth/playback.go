@@ -59,10 +59,15 @@ func (g Grant) AllowsChannel(now time.Time, record *cluster.Channel) bool {
 
 // precedesRestore reports whether g is known to be older than the restore that assigned clusterID, which is its time in Unix microseconds.
 func (g Grant) precedesRestore(clusterID uint64) bool {
-	if !g.SignedAt.IsZero() {
+	switch restoreSecond := time.UnixMicro(int64(clusterID)).Unix(); {
+	case clusterID == 0 || g.ClusterID != 0:
 		return g.ClusterID < clusterID
+	case !g.SignedAt.IsZero():
+		// The token is of the original cluster, or of an API node of an earlier release.
+		return g.SignedAt.Unix() <= restoreSecond
+	default:
+		return !g.IssuedAt.IsZero() && g.IssuedAt.Unix() < restoreSecond
 	}
-	return clusterID != 0 && !g.IssuedAt.IsZero() && g.IssuedAt.Unix() < time.UnixMicro(int64(clusterID)).Unix()
 }
 
 // hasLaterGeneration also needs SignedAt, because a restore can lower the channel's generation before a deletion.

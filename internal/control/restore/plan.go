@@ -29,6 +29,8 @@ var earliestBackupTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 type inputs struct {
 	backup  cluster.Update
 	members cluster.MembersFile
+	// isBackupADirectory is true if backup is the saved directory of a regional node.
+	isBackupADirectory bool
 	// survivors are the saved directories of regional nodes, including those that earlier restores have replaced.
 	survivors      []cluster.Update
 	keepStreamKeys bool
@@ -98,7 +100,8 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 	state := newDirectory(cluster.Update{Settings: in.backup.Settings})
 	members, records := cluster.NewMembers(membership), collectRecords(states)
 	// A directory that is as new as the backup tells which access has been withdrawn since.
-	result.SuspendsViewers = !in.keepStreamKeys && !slices.ContainsFunc(in.survivors, func(survivor cluster.Update) bool { return compareStates(survivor, in.backup) >= 0 })
+	result.SuspendsViewers = !in.keepStreamKeys && !in.isBackupADirectory &&
+		!slices.ContainsFunc(in.survivors, func(survivor cluster.Update) bool { return compareStates(survivor, in.backup) >= 0 })
 	channels := map[string]*cluster.Channel{}
 	for _, original := range in.backup.Channels {
 		channel := *original

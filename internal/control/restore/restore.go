@@ -49,7 +49,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	var digest string
-	if in.backup, digest, err = readBackup(options.BackupFile); err != nil {
+	if digest, err = in.readBackup(options.BackupFile); err != nil {
 		return nil, err
 	}
 	if digest == in.members.LastRestore.BackupSHA256 && !options.AllowRepetition {
@@ -80,20 +80,21 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	return result, nil
 }
 
-// readBackup returns the registry in the file at path, and the file's SHA-256.
-func readBackup(path string) (state cluster.Update, digest string, err error) {
+// readBackup takes the registry in the file at path, and returns the file's SHA-256.
+func (in *inputs) readBackup(path string) (digest string, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return state, "", fmt.Errorf("read the backup: %w", err)
+		return "", fmt.Errorf("read the backup: %w", err)
 	}
-	if state, err = registry.DecodeBackup(content); errors.Is(err, registry.ErrNotALog) {
-		if state, err = readRegionalDirectory(path); err != nil {
-			return state, "", fmt.Errorf("%s is neither a registry.log nor a regional node's %s: %w", path, directory.FileName, err)
+	in.backup, err = registry.DecodeBackup(content)
+	if in.isBackupADirectory = errors.Is(err, registry.ErrNotALog); in.isBackupADirectory {
+		if in.backup, err = readRegionalDirectory(path); err != nil {
+			return "", fmt.Errorf("%s is neither a registry.log nor a regional node's %s: %w", path, directory.FileName, err)
 		}
 	} else if err != nil {
-		return state, "", fmt.Errorf("%s: %w", path, err)
+		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	return state, fmt.Sprintf("%x", sha256.Sum256(content)), nil
+	return fmt.Sprintf("%x", sha256.Sum256(content)), nil
 }
 
 func readRegionalDirectory(path string) (cluster.Update, error) {

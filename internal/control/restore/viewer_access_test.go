@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/sobel-market/livedge/internal/control/auth"
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/node/directory"
+	"github.com/sobel-market/livedge/internal/node/statefile"
 )
 
 // listAcceptedGrants returns which of an API's token and a self-signed one, both from issuedAt in the cluster with clusterID, record accepts.
@@ -89,4 +92,21 @@ func TestRestoreKeepsTheDeletionsOfIDsWithoutAChannel(t *testing.T) {
 		require.False(t, record.LastDeletion.Time.Before(deletion.Time), id)
 	}
 	require.Zero(t, state.GetChannelRecord("dropped").Revision)
+}
+
+func TestRestoreFromARegionalDirectoryKeepsViewersAccess(t *testing.T) {
+	options := newOptions(t, latestBackup)
+	options.BackupFile = filepath.Join(t.TempDir(), directory.FileName)
+	require.NoError(t, statefile.Write(options.BackupFile, decodeLogFile(t, latestBackup)))
+	_, state := runRestore(t, options)
+	require.False(t, state.GetChannelRecord("show").Private)
+	require.Equal(t, [2]bool{true, true}, listAcceptedGrants(state.GetChannelRecord("private"), earliestBackupTime, 0))
+}
+
+// An API node of an earlier release names no cluster in its tokens.
+func TestTokenWithoutAClusterIDIsValidIfItFollowsTheRestore(t *testing.T) {
+	in := newLaterInputs()
+	restored, _ := applyRestore(t, in)
+	require.True(t, listAcceptedGrants(*restored.backup.Channels[0], in.now.Add(time.Second), 0)[0])
+	require.False(t, listAcceptedGrants(*restored.backup.Channels[0], in.now, 0)[0])
 }
