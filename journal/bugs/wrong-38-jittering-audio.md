@@ -15,6 +15,15 @@
 
 The shortest window was chosen because it lags least behind a drifting device.
 
+**Regression.** The tester of this fix, a model, found that the filter took missing frames for jitter. It now applies only while the mean of the errors is within half the jitter (`TestMissingAudioFramesAreNotTakenForJitter`). The last two inputs remain worse than without the filter. It stays, because plain jitter cost ten times as many frames.
+
+| RTMP audio, p90 of its distance from the video, one run each | No filter | First filter | Now |
+|---|--:|--:|--:|
+| One of three frames missing | 43 ms | 64 ms | 43 ms |
+| Two of four missing | 43 ms | 85 ms | 43 ms |
+| ±30 ms of jitter, and a tenth missing | 42 ms | 85 ms | 63 ms |
+| Three frames stamped 1 ms apart | 1 ms | 21 ms | 21 ms, and 1 of 564 frames discarded |
+
 **Still open.** What remains is mostly the video's own error: the median of a second's timestamps is up to 24 ms off. Smoothing them was not built, because it would mistime a camera whose frame rate really varies. A step of 40 ms in the video's timestamps is equal to one dropped picture at 25 fps, so timestamps cannot show it.
 
 **Cost.** A median of eight values for each audio frame.

@@ -26,7 +26,9 @@ type encoderShow struct {
 	arrivalJitter time.Duration
 	// audioDrift is how much longer an audio frame lasts than its samples state, as a fraction.
 	audioDrift float64
-	random     *rand.Rand
+	// isAudioMissing, if set, selects the audio frames that the encoder leaves out.
+	isAudioMissing func(number int) bool
+	random         *rand.Rand
 }
 
 func drawShow(t *rapid.T) encoderShow {
@@ -49,6 +51,9 @@ func (s encoderShow) run(t require.TestingT, findError func(track media.Track, n
 	for index, interval := range []time.Duration{time.Duration(float64(audioInterval) * (1 + s.audioDrift)), s.videoInterval} {
 		track, writtenAt := testTracks[index], time.Duration(0)
 		for number, position := 0, time.Duration(0); position < encoderShowLength; number, position = number+1, position+interval {
+			if track == media.TrackAudio && s.isAudioMissing != nil && s.isAudioMissing(number) {
+				continue
+			}
 			writtenAt = max(writtenAt, position+s.lags[track]+s.drawBetween(0, s.arrivalJitter))
 			timestamp := (time.Hour + position + findError(track, number, position)).Truncate(time.Millisecond)
 			frames = append(frames, hostFrame{track: track, position: position, timestamp: timestamp, writtenAt: writtenAt})
@@ -285,6 +290,21 @@ func TestJitteringAudioKeepsItsFramesAndItsMeanTime(t *testing.T) {
 		}
 		require.Less(t, surplusCount, 5*showCount, "discarded audio frames with a jitter of %s", jitter)
 	}
+}
+
+func requireAlignedWithMissingAudio(t *testing.T, isMissing func(number int) bool) {
+	show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, isAudioMissing: isMissing, random: rand.New(rand.NewPCG(0, 0))}
+	requireAligned(t, show.run(t, func(media.Track, int, time.Duration) time.Duration { return 0 }), time.Second, show.videoInterval)
+}
+
+func TestMissingAudioFramesAreNotTakenForJitter(t *testing.T) {
+	requireAlignedWithMissingAudio(t, func(number int) bool { return number%3 == 2 })
+}
+
+func TestTracksAreAtMostOneFrameApartWithHalfOfTheAudioMissing(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		requireAlignedWithMissingAudio(t, func(number int) bool { return number%4 > 1 })
+	})
 }
 
 func TestTracksAreAtMostOneFrameApartAfterAStepOf40Milliseconds(t *testing.T) {

@@ -20,6 +20,8 @@ type jitterFilter struct {
 	// buffers whose frames share a timestamp. For errors that are uniform within ±J, their median is about J.
 	curvatures []time.Duration
 	jitter     time.Duration
+	// bias is the recent mean of the errors. Missing frames scatter the errors too, but only in one direction.
+	bias time.Duration
 }
 
 func (f *jitterFilter) addError(frameError time.Duration) {
@@ -27,12 +29,13 @@ func (f *jitterFilter) addError(frameError time.Duration) {
 		f.curvatures = appendRecent(f.curvatures, (frameError - 2*f.errors[0] + f.errors[1]).Abs())
 		f.jitter += (min(findMedian(f.curvatures), maxUnsupportedGap) - f.jitter) / time.Duration(min(max(f.count-minJitterSamples, 1), jitterWindow))
 	}
+	f.bias += (min(max(frameError, -2*f.jitter), 2*f.jitter) - f.bias) / (jitterWindow / 2)
 	f.errors = [2]time.Duration{frameError, f.errors[0]}
 }
 
 // explains reports whether an error is within the track's jitter, which is at least minJitter.
 func (f *jitterFilter) explains(frameError time.Duration) bool {
-	return f.count > minJitterSamples && f.jitter >= minJitter && frameError.Abs() <= 2*f.jitter
+	return f.count > minJitterSamples && f.jitter >= minJitter && f.bias.Abs() <= f.jitter/2 && frameError.Abs() <= 2*f.jitter
 }
 
 // findCorrection returns the share of an error by which the clock follows the mean of the errors.
