@@ -35,7 +35,7 @@ CI failed once more ([K79](bugs/k79-gateway-restart-test.md)). The tests without
 | Finding | Change |
 |---|---|
 | [The race detector crashes in `synctest` bubbles](bugs/k90-race-detector-crash-in-virtual-time.md) | Those tests run with one thread |
-| [A process's first synthetic frame was seconds late](bugs/k91-first-synthetic-frame-is-late.md) | The host starts after its source is ready. This was the cause for two tests of "Left unchanged" |
+| [A process's first synthetic frame was seconds late](bugs/k91-first-synthetic-frame-is-late.md) | The host starts after its source is ready. The two ingest tests of "Left unchanged" now pass on saturated cores |
 | One property test had a random seed. Found by reading | `property.Check` |
 | Three tests gave nginx a port from the ephemeral range, after closing it. Found by reading | `servicetest.ReserveAddress` |
 

@@ -202,7 +202,7 @@ The same model read the removed and changed lines of the tests after 25d04083.
 | `TestResumedDownloadDoesNotJoinTwoVersions`, `TestIdleTimeAfterARestartIsNoLoss` | The first required WRONG-37. The second required one of two causes that have the same log | As strict |
 | `TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt` | The last frames now need `ConfirmPause`, and are only recorded. It still requires every frame | As strict on loss. **Narrower:** viewers do not get those frames |
 | The SRT test's stream ID | Audio with video's stream ID is no valid transport stream | As strict |
-| `TestPicturesAfterALongPauseFollowNoSlate` | It accepts blank pictures, which are no IDR pictures, and forbids every dependence on a slate. No decoder checks that | As strict on slates |
+| `TestPicturesAfterALongPauseFollowNoSlate` | It accepts blank pictures, which are no IDR pictures, and forbids every dependence on a slate. `TestReplayDecodesThePicturesAfterALongPause` decodes such a replay | As strict |
 | The expected failures of WRONG-31, WRONG-32, WRONG-34, WRONG-41, LIVE-24, LIVE-30 and LOSS-30 | Each is an ordinary test with more inputs, or on real processes | As strict or stricter |
 | The restore tests with a suspension, the cutter's reach, and fixtures | They follow a fixed behaviour, the format or a signature | As strict |
 
@@ -216,7 +216,7 @@ The same model read the removed and changed lines of the tests after 25d04083.
 | Two deleted expected failures of LOSS-10 | **Not restored.** They tested sessions of 0.4.0 through code that was replaced. LOSS-45 describes the faults |
 | `TestEdgeStepsDownWithoutARequest` | The original is the expected failure `TestStepDownOfWholePartsCostsOneSampleOfVideo` (K89): two samples lack video, in 5 of 5 runs |
 | The link tests' one seed | With 10 seeds, four cases of `TestFaults` miss their rate by up to 2%, two of the shares by 2 and 11%, and one of bulk by 11%. Two expected failures (K60) run them |
-| Four seeds of `test/frames` beyond CI's 150 | Not added. The schedules that they draw have changed since |
+| Four seeds of `test/frames` beyond CI's 150 | **Not added,** and not run |
 | `TestBenchFailsWhenAudioDrifts` suspends for 9 s | As strict. Repeated pictures cover 3 s, so the original input no longer reaches the drift that it must detect |
 | Packages without the race detector | Still no `go` statement in them |
 | The smoke test's generator lag | `.ci/known-bugs` checks it. The seller's uplink times and hls.js's throttle **remain unchecked** without `-measure` |
