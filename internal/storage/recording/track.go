@@ -238,8 +238,14 @@ func (t *trackWriter) reportGap(endTicks int64, cause string) {
 	}
 	t.isInGap = true
 	from, to := t.timeline.getCaptureTime(t.getEnd()), t.timeline.getCaptureTime(t.toDuration(endTicks))
-	if next := t.frames.next; hasSameClock(t.timeline.reference, next) {
-		// After a short jump of the host's timestamps, less capture time has passed than the file has.
+	reference, next := t.timeline.reference, t.frames.next
+	if reference != nil && t.last != nil && t.last.Session < reference.Session {
+		// Where two hosts overlap, the successor's clock maps the end of the track to a time before its last frame.
+		lastEnd := t.last.CaptureTime.Add(min(cmp.Or(t.last.Interval, defaultFrameInterval), fragmentDuration))
+		from, to = getLater(from, lastEnd), getLater(to, lastEnd)
+	}
+	if hasSameClock(reference, next) || reference != nil && next != nil && next.Session > reference.Session {
+		// After a short jump of the host's timestamps, or where two hosts overlap, less capture time has passed than the file has.
 		from, to = getEarlier(from, next.CaptureTime), getEarlier(to, next.CaptureTime)
 	}
 	t.timeline.file.ExtendGap(t.Track, from, to, t.getEnd(), cause)
