@@ -149,7 +149,15 @@ func (l Listing) BuildMultivariant() []byte {
 	return playlist
 }
 
-// BuildPlaylist returns the media playlist of rendition. Where a segment lacks that, it names the nearest higher one.
+// selectRendition returns rendition, or the nearest higher one if segment lacks it.
+func selectRendition(segment *catalog.Segment, rendition media.Track) media.Track {
+	for rendition != media.TrackVideo0 && !segment.Tracks.Contains(rendition) {
+		rendition--
+	}
+	return rendition
+}
+
+// BuildPlaylist returns the media playlist of rendition.
 func (l Listing) BuildPlaylist(rendition media.Track) []byte {
 	timeline := l.Show.Timeline
 	playlist := fmt.Appendf(make([]byte, 0, 256+80*l.SegmentCount), "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=0\n",
@@ -158,15 +166,12 @@ func (l Listing) BuildPlaylist(rendition media.Track) []byte {
 		playlist = append(playlist, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
 	}
 	for index := range l.getSegments() {
-		segment, track := &timeline.Segments[index], rendition
-		for track != media.TrackVideo0 && !segment.Tracks.Contains(track) {
-			track--
-		}
+		segment := &timeline.Segments[index]
 		if index > 0 && segment.ChangesFormat(&timeline.Segments[index-1]) {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		playlist = timeline.GetPresentation(index).Time.AppendFormat(append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z")
-		playlist = fmt.Appendf(playlist, "\n#EXTINF:%.5f,\n%s\n", l.getDuration(index).Seconds(), FormatSegmentName(track, timeline.FirstNumber+index))
+		playlist = fmt.Appendf(playlist, "\n#EXTINF:%.5f,\n%s\n", l.getDuration(index).Seconds(), FormatSegmentName(selectRendition(segment, rendition), timeline.FirstNumber+index))
 	}
 	if l.hasEnded() {
 		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)
@@ -196,13 +201,29 @@ type EventFile struct {
 	Count  int       `json:"count"`
 }
 
+// listSegmentGaps returns the gaps of segment. Each of renditions that it lacks has those of its substitute.
+func listSegmentGaps(segment *catalog.Segment, renditions []media.Track) []recording.Gap {
+	gaps := slices.Clip(segment.Gaps)
+	for _, gap := range segment.Gaps {
+		for _, rendition := range renditions {
+			// The gaps of a pause are already there for each rendition from before it.
+			isListed := slices.ContainsFunc(segment.Gaps, func(other recording.Gap) bool { return other.Track == rendition && other.Offset == gap.Offset })
+			if substituted := gap; selectRendition(segment, rendition) == gap.Track && !isListed {
+				substituted.Track = rendition
+				gaps = append(gaps, substituted)
+			}
+		}
+	}
+	return gaps
+}
+
 // ListGaps returns the gaps of the archived segments, and joins those that a boundary divides.
 func (l Listing) ListGaps() []recording.Gap {
-	gaps := []recording.Gap{}
+	gaps, renditions := []recording.Gap{}, l.ListRenditions()
 	// lastGaps has 1 + the index of each track's latest gap.
 	var lastGaps [media.TrackCount]int
-	for _, segment := range l.getSegments() {
-		for _, gap := range segment.Gaps {
+	for index := range l.getSegments() {
+		for _, gap := range listSegmentGaps(&l.Show.Timeline.Segments[index], renditions) {
 			if last := lastGaps[gap.Track] - 1; last >= 0 && gaps[last].Cause == gap.Cause && gap.From.Sub(gaps[last].To).Abs() < minAudioGap {
 				gaps[last].To = gap.To
 			} else {
