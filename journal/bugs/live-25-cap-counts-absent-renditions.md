@@ -8,6 +8,8 @@
 
 On processes, with a keyframe every 2 s, a push and an LL-HLS viewer each changed to the next rendition 2.1 to 4.4 s after the host had stopped the lowest, under the cap and under `MaxBitrate`. They returned within 5.3 s of its restart. A push viewer with `MaxBitrate` had no video for 3.4 s after a transcoder's end. Each is one run.
 
-**Cost.** A capped site, or a viewer with a maximum bitrate, takes a higher bitrate while the lowest rendition is absent.
+The edge tester, a model, then found that push viewers with `MaxBitrate` had no video after a host of three renditions stopped its lowest: 6 of 6 for 40 s. The edge never substituted a higher rendition, and left that step to a probe. The players also sent a new request whenever availability changed their highest rendition, which cost 0.5 to 1 s of video each time once the edge did substitute. Now the edge changes up and back by itself, and the players keep their request. All 6 changed after 2.6 s without a gap, and a lowest rendition that stops for 3 s in every 5 caused none, in one run each. Why the probe never succeeded in that case was not found.
 
-**Tests.** `TestLowestPresentRenditionPassesTheCap`, `TestRenditionThatReplacedTheLowestContinuesUntilItsViewersHaveLeft`, `TestAdaptiveResponseExceedsItsLimitOnlyWithoutALowerRendition` and a ladder vector for both players.
+**Cost.** An edge of an earlier release does not return a viewer that joined above its maximum bitrate. A capped site, or a viewer with a maximum bitrate, takes a higher bitrate while the lowest rendition is absent.
+
+**Tests.** `TestLowestPresentRenditionPassesTheCap`, `TestRenditionThatReplacedTheLowestContinuesUntilItsViewersHaveLeft`, `TestAdaptiveResponseExceedsItsLimitOnlyWithoutALowerRendition`, `TestAdaptiveResponseCarriesAHigherRenditionWhileTheLowestIsAbsent` and two ladder vectors for both players.

@@ -22,6 +22,8 @@ The count of sessions must not refuse viewers who only change channels. With LL-
 
 The edge tester, a model, then found that a client which follows its session's `push_url` or `hls_url` without `from` counted twice, and that its stream could be refused. The channel's next stream now takes over the session's join, and is admitted with it (`TestViewerWhoOpensAURLOfItsSessionCountsOnceAndIsNotRefused`). A join without a session can take it instead, which admits at most one more viewer for each session. A client that takes over 600 ms between the two still counts twice for about 2 s. A ticket in the URLs would be exact, but `push_url` is documented to have no query.
 
+The same tester found that the limit counted the lowest declared rendition: an edge for 10 Mbit/s sent 32 and moved nobody once the host had stopped that one. It now counts the lowest available one (`TestViewersOfAnAbsentLowestRenditionCountAtTheNextOne`). The edge then moved 20 of 28 viewers within 8 s and sent 9.1 Mbit/s, in one run.
+
 **Rejected.** Counting waiting viewers as present ones lets the audience of a later show displace those of live ones. Counting chunk headers towards the limit refuses viewers that fit with whole parts.
 
 **Cost.** A client that requests a session and plays nothing counts as a viewer for 2 to 3 s. An edge cannot tell a listener who chose audio from one who lost video, so it admits no more listeners than viewers of the lowest rendition. Viewers of an edge that is nearly full of them get whole parts, about 170 ms later.

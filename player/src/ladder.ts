@@ -146,14 +146,11 @@ export class Ladder {
     return this.#getBitrate(this.lowest) > (this.maxBitrate || Infinity);
   }
 
-  /** The highest rendition that maxBitrate allows. */
+  /** The highest rendition within maxBitrate, or else the lowest. Availability does not change it, since that would need a new request. */
   get highest(): number {
-    return this.maxBitrate > 0
-      ? Math.max(
-          this.#renditions.findIndex(({ bitrate }) => bitrate > 0),
-          0,
-        )
-      : 0;
+    if (this.maxBitrate <= 0) return 0;
+    const highest = this.#renditions.findIndex(({ bitrate }) => bitrate > 0 && bitrate <= this.maxBitrate);
+    return highest >= 0 ? highest : Math.max(this.#findLowest(false), 0);
   }
 
   /** Records that the edge continues with rendition or AUDIO_ONLY, and reports whether the ladder has that rung. */
@@ -161,6 +158,7 @@ export class Ladder {
     if (rendition !== AUDIO_ONLY && this.#getBitrate(rendition) === 0) return false;
     [this.rendition, this.#lastSwitch, this.#overloadTime] = [rendition, now, undefined];
     if (rendition !== AUDIO_ONLY) this.#lastVideo = rendition;
+    this.#omitExcludedRenditions(now);
     return true;
   }
 
@@ -169,10 +167,7 @@ export class Ladder {
     const formerLowest = this.#findLowest(false);
     const hadVideo = formerLowest !== AUDIO_ONLY;
     this.#renditions = renditions;
-    const { lowest } = this;
-    this.#renditions = renditions.map((rendition, index) =>
-      index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) ? { bitrate: 0, available: false } : rendition,
-    );
+    this.#omitExcludedRenditions(now);
     if (this.rendition === AUDIO_ONLY && hadVideo && this.#findLowest(true) > formerLowest && !this.isDelegated(now)) {
       // A transcoder has added what the edge lacked when it sent too much, so the edge may decide again.
       const added = this.#selectRendition(this.#estimateRate(SLOW_SAMPLE_COUNT), 1);
@@ -190,6 +185,16 @@ export class Ladder {
     }
     const selected = this.#selectFirstRendition(now);
     [this.rendition, this.#lastVideo, this.#joinTime, this.#creditTime] = [selected, selected, now, now];
+  }
+
+  /** Omits those above maxBitrate, except the lowest and a current one that the edge will leave by itself. */
+  #omitExcludedRenditions(now: number): void {
+    const { lowest } = this;
+    this.#renditions = this.#renditions.map((rendition, index) =>
+      index < lowest && rendition.bitrate > (this.maxBitrate || Infinity) && (index !== this.rendition || !this.isDelegated(now))
+        ? { bitrate: 0, available: false }
+        : rendition,
+    );
   }
 
   /** Returns the best rendition that the estimate carries with headroom, or else the lowest. */

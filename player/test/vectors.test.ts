@@ -23,6 +23,7 @@ interface LadderStep {
   delegated?: boolean;
   audio_lag?: number;
   reserve?: number;
+  highest?: number;
   rendition: number;
 }
 
@@ -89,6 +90,7 @@ for (const vector of ladderVectors) {
       assert.equal(results.at(-1) ?? false, step.result ?? false, `result of ${step.do} at ${step.at}`);
       if ("constrained" in step) assert.equal(ladder.isConstrained(step.at), step.constrained, `constraint at ${step.at}`);
       if ("delegated" in step) assert.equal(ladder.isDelegated(step.at), step.delegated, `delegation at ${step.at}`);
+      if ("highest" in step) assert.equal(ladder.highest, step.highest, `highest rendition at ${step.at}`);
       if ("reserve" in step) assert.equal(ladder.findReserve(step.at), step.reserve, `reserve at ${step.at}`);
       assert.equal(ladder.rendition, step.rendition, `rendition after ${step.do} at ${step.at}`);
     }

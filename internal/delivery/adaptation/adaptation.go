@@ -264,6 +264,12 @@ func (c *Controller) IsConstrained(now time.Duration) bool {
 	return now-c.constrainedTime < constraintMemory
 }
 
+// CanCarryLowest reports whether nothing shows that the path is too slow for a lowest rendition of bitrate.
+func (c *Controller) CanCarryLowest(now time.Duration, bitrate float64) bool {
+	capacity := float64(c.GetCapacity(now))
+	return !c.IsConstrained(now) || capacity == 0 || capacity >= lowestHeadroom*bitrate
+}
+
 // GetCapacity returns the estimated bit/s of the path, or 0 if it is unknown.
 func (c *Controller) GetCapacity(now time.Duration) int {
 	return int(max(c.path.getCapacity(now), c.probe.provenBitrate))

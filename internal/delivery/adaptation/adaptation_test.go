@@ -195,3 +195,11 @@ func TestOscillatingPathCausesAtMostFourSwitchesAMinute(t *testing.T) {
 	require.Greater(t, len(s.switches), 10)
 	require.LessOrEqual(t, len(s.switches)-1, 5*4)
 }
+
+func TestOnlyAPathThatHasShownItsLimitRefusesAHigherLowestRendition(t *testing.T) {
+	for bitrate, expected := range map[float64]bool{50e6: true, 800e3: false} {
+		s := newFluidSession(bitrate, time.Second)
+		s.run(10 * time.Second)
+		require.Equal(t, expected, s.CanCarryLowest(s.now, testLadder[0]), bitrate)
+	}
+}

@@ -16,9 +16,19 @@ func (f *formats) getTotalBitrate(track media.Track) int {
 	return bitrate
 }
 
-// getLowestBitrate returns getTotalBitrate of the lowest rendition, or 0 if f has no video.
-func (f *formats) getLowestBitrate() int {
-	if track := f.findLowestRendition(); track.IsVideo() {
+// findLowestOffered returns the lowest rendition in offered. If that has none, it returns findLowestRendition, which is the first to return.
+func (f *formats) findLowestOffered(offered media.TrackSet) media.Track {
+	for rendition := media.MaxRenditions - 1; rendition >= 0; rendition-- {
+		if track := media.VideoTrack(rendition); f[track] != nil && offered.Contains(track) {
+			return track
+		}
+	}
+	return f.findLowestRendition()
+}
+
+// getLowestBitrate returns getTotalBitrate of findLowestOffered, or 0 if f has no video.
+func (f *formats) getLowestBitrate(offered media.TrackSet) int {
+	if track := f.findLowestOffered(offered); track.IsVideo() {
 		return f.getTotalBitrate(track)
 	}
 	return 0
@@ -27,8 +37,8 @@ func (f *formats) getLowestBitrate() int {
 // findLowestBitrate returns getLowestBitrate of the channel with id, or 0 if the node has no entry of it.
 func (s *Service) findLowestBitrate(id string) int {
 	if channel := s.findChannel(id); channel != nil {
-		if newest := channel.view.Load().newest(); newest != nil {
-			return newest.formats.getLowestBitrate()
+		if current := channel.view.Load(); len(current.window) > 0 {
+			return current.newest().formats.getLowestBitrate(current.available)
 		}
 	}
 	return 0
@@ -70,13 +80,15 @@ func (s *Service) listAudiences() (audiences []admission.Audience) {
 	viewerSample := s.viewerSample.Load()
 	for _, channel := range s.listChannels() {
 		if current := channel.view.Load(); len(current.window) > 0 && !current.hasShowEnded() {
-			audiences = channel.appendAudiences(audiences, current.newest().formats, viewerSample.channels[channel.id].hlsViewers)
+			audiences = channel.appendAudiences(audiences, current, viewerSample.channels[channel.id].hlsViewers)
 		}
 	}
 	return audiences
 }
 
-func (c *channel) appendAudiences(audiences []admission.Audience, formats *formats, hlsViewers viewerCounts) []admission.Audience {
+func (c *channel) appendAudiences(audiences []admission.Audience, current *view, hlsViewers viewerCounts) []admission.Audience {
+	formats := current.newest().formats
+	lowest, viewerCount := formats.findLowestOffered(current.available), 0
 	var video admission.Audience
 	// A viewer that is changing renditions has a response for each, and counts under the lower.
 	remaining := int(c.usage.pushResponses[media.TrackAudio].Load())
@@ -84,15 +96,18 @@ func (c *channel) appendAudiences(audiences []admission.Audience, formats *forma
 		if track := media.VideoTrack(rendition); formats[track] != nil {
 			pushCount := min(int(c.usage.pushResponses[track].Load()), remaining)
 			remaining -= pushCount
-			video.Bitrates = append([]int{formats.getTotalBitrate(track)}, video.Bitrates...)
-			video.ViewerCounts = append([]int{pushCount + hlsViewers[track]}, video.ViewerCounts...)
+			// The viewers of a rendition below lowest are about to change to lowest.
+			if viewerCount += pushCount + hlsViewers[track]; track <= lowest {
+				video.Bitrates = append([]int{formats.getTotalBitrate(track)}, video.Bitrates...)
+				video.ViewerCounts, viewerCount = append([]int{viewerCount}, video.ViewerCounts...), 0
+			}
 		}
 	}
 	if len(video.Bitrates) > 0 {
 		audiences = append(audiences, video)
 	}
 	if count := remaining + hlsViewers[media.TrackAudio] + hlsViewers[media.TrackSlate]; count > 0 && formats[media.TrackAudio] != nil {
-		audiences = append(audiences, admission.Audience{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{count}, ReservedBitrate: formats.getLowestBitrate()})
+		audiences = append(audiences, admission.Audience{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{count}, ReservedBitrate: formats.getLowestBitrate(current.available)})
 	}
 	return audiences
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/delivery/admission"
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 // newEgressFixture returns a live channel on a node whose egress carries viewerCount viewers of its lowest rendition.
@@ -43,4 +45,19 @@ func TestViewersWithoutVideoKeepTheirShareOfTheEgress(t *testing.T) {
 	}
 	f.service.admission.update(httpserver.Lag{})
 	require.Equal(t, http.StatusServiceUnavailable, f.get("session").status)
+}
+
+func TestViewersOfAnAbsentLowestRenditionCountAtTheNextOne(t *testing.T) {
+	f := newEgressFixture(t, 4)
+	f.openPush("push?tracks=audio,v1").readMessage()
+	f.openPush("push?tracks=audio").readMessage()
+	f.source.withdrawnTracks.Store(1 << lowTrack)
+	f.putParts(1)
+	formats := f.openChannel().view.Load().newest().formats
+	topBitrate := formats.getTotalBitrate(topTrack)
+	require.Equal(t, topBitrate, f.service.findLowestBitrate(testChannel))
+	require.Equal(t, []admission.Audience{
+		{Bitrates: []int{topBitrate}, ViewerCounts: []int{1}},
+		{Bitrates: []int{formats[media.TrackAudio].bitrate}, ViewerCounts: []int{1}, ReservedBitrate: topBitrate},
+	}, f.service.listAudiences())
 }

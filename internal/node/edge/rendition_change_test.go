@@ -7,6 +7,7 @@ import (
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/protocol/push"
 )
 
 // The origin continues a rendition that its host has stopped with blank pictures for 6 s.
@@ -51,5 +52,38 @@ func TestEveryPartIsSentOnATrackThatChangesBetweenDerivedAndTheHosts(t *testing.
 			f.channel.PutVideo(topTrack, entry.Index, parts[topTrack])
 			f.expect("entry", "audio part", "v0 part")
 		}
+	}
+}
+
+func TestAdaptiveResponseCarriesAHigherRenditionWhileTheLowestIsAbsent(t *testing.T) {
+	f := newStreamingFixture(t)
+	socket := &idealSocket{}
+	e := &exchange{service: f.service, channel: f.channel}
+	e.startTime, e.resource, e.join = f.service.now(), resourcePush, &joinRequest{socket: socket}
+	require.Nil(t, e.startPush([]byte("tracks=audio,v1&adapt=v1")))
+	// playEntries returns the track of the last video part.
+	playEntries := func(count int, absent media.TrackSet) (track media.Track) {
+		for range count {
+			entry, parts := f.feed.cutEntry(modelCut{maxStepCount: 5, absent: absent})
+			f.clock.Add(int64(entry.Duration))
+			f.channel.PutEntry(entry, parts[media.TrackAudio])
+			for _, video := range []media.Track{topTrack, lowTrack} {
+				if parts[video] != nil {
+					f.channel.PutVideo(video, entry.Index, parts[video])
+				}
+			}
+			for _, message := range pollMessages(t, e) {
+				if part, isPart := message.(push.Part); isPart && part.Track.IsVideo() {
+					track = part.Track
+				}
+			}
+		}
+		return track
+	}
+	const keyframeEntries = modelKeyframeInterval / 5
+	require.Equal(t, lowTrack, playEntries(2*keyframeEntries, 0))
+	for range 2 {
+		require.Equal(t, topTrack, playEntries(absentEntries+keyframeEntries, media.TrackSet(0).With(lowTrack)))
+		require.Equal(t, lowTrack, playEntries(presentEntries+2*keyframeEntries, 0), "the limit applies again")
 	}
 }

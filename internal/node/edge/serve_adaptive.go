@@ -162,7 +162,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 		if stream.preferred, stream.switchReason = preferred, push.SwitchCongestion; decision.Rendition < toRendition(e.track) {
 			stream.switchReason = push.SwitchHeadroom
 		}
-		e.planSubstitute(current)
+		e.planSubstitute(current, now)
 		stream.settledSerial = 0
 	}
 	if adaptive.hasStarted {
@@ -189,7 +189,7 @@ func (e *exchange) startVideo(output *httpserver.Output, current *view, track me
 	stream.adaptive.hasStarted, stream.preferred, stream.substitute, stream.switchReason = true, track, track, push.SwitchStart
 	stream.backlogStart, stream.settledSerial = now, 0
 	e.announceTrack(output, stream.nextVideo, now)
-	e.planSubstitute(current)
+	e.planSubstitute(current, now)
 }
 
 // measureVideoBacklog returns how long the oldest unsent frame that the edge has has waited for this response.

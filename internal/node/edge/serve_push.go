@@ -279,7 +279,7 @@ func (e *exchange) writeStatus(output *httpserver.Output, current *view, now tim
 		if newest := current.newest(); newest != nil {
 			available = e.service.admission.reduceRenditions(available, newest.formats, stream.rank)
 			stream.offered = available
-			e.planSubstitute(current)
+			e.planSubstitute(current, now)
 		}
 		if stream.hasStarted && !needsHeartbeat && available == current.status.available {
 			output.Write(current.status.pushMessage)

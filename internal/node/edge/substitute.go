@@ -28,7 +28,7 @@ func selectSubstitute(requested media.Track, offered media.TrackSet, formats *fo
 }
 
 // planSubstitute sets the track to which the response changes.
-func (e *exchange) planSubstitute(current *view) {
+func (e *exchange) planSubstitute(current *view, now time.Time) {
 	stream := e.push
 	if !stream.request.AllowsSubstitute && stream.request.MaxRendition == 0 || !current.isWarm {
 		return
@@ -36,11 +36,22 @@ func (e *exchange) planSubstitute(current *view) {
 	if stream.substitute = stream.preferred; !stream.preferred.IsVideo() {
 		return
 	}
-	if selected, found := selectSubstitute(stream.preferred, stream.offered, current.newest().formats); found {
+	formats := current.newest().formats
+	// preferred can exceed MaxRendition, from a time when only higher renditions were offered.
+	requested := max(stream.preferred, min(stream.request.MaxRendition, formats.findLowestRendition()))
+	if selected, found := selectSubstitute(requested, stream.offered, formats); found {
 		stream.substitute = selected
+	} else if lowest := formats.findLowestOffered(stream.offered); stream.adaptive != nil && stream.offered.Contains(lowest) && e.canCarry(formats, lowest, now) {
+		stream.substitute = lowest
 	} else if e.track != media.TrackIndex {
 		stream.substitute = e.track
 	}
+}
+
+// canCarry reports whether an adaptive response may change to track, the lowest offered one, without a probe.
+func (e *exchange) canCarry(formats *formats, track media.Track, now time.Time) bool {
+	controller := e.push.adaptive.controller
+	return controller != nil && controller.CanCarryLowest(now.Sub(e.startTime), e.estimateBitrate(formats, track, now))
 }
 
 // applySubstitute changes to the planned rendition if that has a keyframe at

@@ -196,9 +196,9 @@ func (l *Ladder) IsDelegated(now time.Duration) bool {
 	return l.edgeAdapts && (l.IsDirect || l.edgeSeesLink) && now >= l.delegationTime && l.findLowest(false) != AudioOnly
 }
 
-// Highest returns the highest rendition that MaxBitrate allows.
+// Highest returns the highest rendition within MaxBitrate, or else the lowest. Availability does not change it, since that would need a new request.
 func (l *Ladder) Highest() (highest int) {
-	for l.MaxBitrate > 0 && highest < l.findLowest(false) && !l.isDeclared(highest) {
+	for l.MaxBitrate > 0 && highest < l.findLowest(false) && (!l.isDeclared(highest) || l.renditions[highest].Bitrate > l.MaxBitrate) {
 		highest++
 	}
 	return highest
@@ -225,11 +225,7 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	formerLowest := l.findLowest(false)
 	hadVideo := formerLowest != AudioOnly
 	l.renditions = append(l.renditions[:0], renditions...)
-	for index := range l.Lowest() {
-		if l.MaxBitrate > 0 && l.renditions[index].Bitrate > l.MaxBitrate {
-			l.renditions[index] = Rendition{}
-		}
-	}
+	l.omitExcludedRenditions(now)
 	if l.current == AudioOnly && hadVideo && l.findLowest(true) > formerLowest && !l.IsDelegated(now) {
 		// A transcoder has added what the edge lacked when it sent too much, so the edge may decide again.
 		if selected := l.selectRendition(l.throughput.estimate(slowSampleCount), 1); selected > formerLowest {
@@ -253,6 +249,15 @@ func (l *Ladder) SetRenditions(now time.Duration, renditions []Rendition) {
 	}
 	selected := l.selectFirstRendition(now)
 	l.current, l.requested, l.lastVideo, l.joinTime, l.creditTime = selected, selected, selected, now, now
+}
+
+// omitExcludedRenditions omits those above MaxBitrate, except Lowest and a current one that the edge will leave by itself.
+func (l *Ladder) omitExcludedRenditions(now time.Duration) {
+	for index := range l.Lowest() {
+		if l.MaxBitrate > 0 && l.renditions[index].Bitrate > l.MaxBitrate && (index != l.current || !l.IsDelegated(now)) {
+			l.renditions[index] = Rendition{}
+		}
+	}
 }
 
 // selectVideo returns the best rendition that the estimate carries with headroom, or else Lowest.
@@ -287,6 +292,7 @@ func (l *Ladder) Follow(now time.Duration, rendition int) bool {
 	if l.IsDelegated(now) {
 		l.requested = rendition
 	}
+	l.omitExcludedRenditions(now)
 	return true
 }
 

@@ -53,6 +53,8 @@ type ladderStep struct {
 	// Delegated and Reserve are those of IsDelegated and FindReserve.
 	Constrained, Delegated *bool
 	Reserve                *time.Duration
+	// Highest, if present, is the expected result of that method.
+	Highest *int
 }
 
 func TestLadderVectors(t *testing.T) {
@@ -98,6 +100,9 @@ func TestLadderVectors(t *testing.T) {
 			}
 			if step.Delegated != nil {
 				require.Equal(t, *step.Delegated, ladder.IsDelegated(step.At*time.Millisecond), "delegation at %d", step.At)
+			}
+			if step.Highest != nil {
+				require.Equal(t, *step.Highest, ladder.Highest(), "highest rendition at %d", step.At)
 			}
 			if step.Reserve != nil {
 				require.Equal(t, *step.Reserve*time.Millisecond, ladder.FindReserve(step.At*time.Millisecond), "reserve at %d", step.At)
