@@ -69,4 +69,4 @@ In `regional-channels`, two thirds of the emulator is the relay of hosts' TCP co
 
 ## Audio that barely fits a shared cap
 
-LIVE-30 is still open. In a simulation of 16 senders, links that shed all video probe together, and fill up to 35% of the cap with padding until its queue of 200 ms is full. With audio at 80 or 87% of the cap, the worst audio delay after the onset was 0.4 to 0.9 s in four seeds each. At 93% it was 0.9 to 2.9 s, because lost audio is repaired from a headroom of 0 to 7%. `TestAudioThatBarelyFitsASharedCapStaysTimely` has the worst seed. A real cluster of 160 channels had no silence at 1.5 times its audio, and stayed in overload at 1.35 times. Neither reproduced the run on separate machines, which recovered from the onset and failed 8 s later.
+This was later [reproduced and fixed](bugs/live-30-probes-displace-audio.md). In a simulation of 16 senders, links that shed all video probe together, and fill up to 35% of the cap with padding until its queue of 200 ms is full. With audio at 80 or 87% of the cap, the worst audio delay after the onset was 0.4 to 0.9 s in four seeds each. At 93% it was 0.9 to 2.9 s, because lost audio is repaired from a headroom of 0 to 7%. `TestAudioThatBarelyFitsASharedCapStaysTimely` has the worst seed. A real cluster of 160 channels had no silence at 1.5 times its audio, and stayed in overload at 1.35 times. Neither reproduced the run on separate machines, which recovered from the onset and failed 8 s later.

@@ -19,7 +19,7 @@ Against a quota, a shedding node stays near 100% utilization. The noise of that 
 
 **Not built.** Treating any lasting lag of 25 ms as an overload needs no cgroup, but a machine that is merely busy would lose its video. Pausing the readers of video gains little, because hosts already pause video when the control lane's round trip rises.
 
-**Cost.** Two or three small files are read once a second, and up to ten times a second while ticks are late. A quota on a parent cgroup, or a shortage without a quota, is found by lag as before.
+**Cost.** Video is shed sooner, so `regional-overload` has [about 60% more viewing out of budget](../capped-and-overloaded-runs.md). Two or three small files are read once a second, and up to ten times a second while ticks are late. A quota on a parent cgroup, or a shortage without a quota, is found by lag as before.
 
 **Open.** At 20%, audio alone fills the quota, so P4's condition of twice the audio does not hold. A garbage collection then takes seconds, and is the likely cause of silences of up to 5.8 s about 50 s into the fault.
 
