@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/host"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
@@ -36,9 +38,12 @@ func (c *apiClient) waitForManifest(request string, matches func(recording.Manif
 	return manifest
 }
 
-func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
-	t.Parallel()
-	const origin = "east-regional-0"
+// lostOrigin is the node that endShowWithAbsentParts kills.
+const lostOrigin = "east-regional-0"
+
+// endShowWithAbsentParts runs a show in channel "shop" whose video only lostOrigin has, and moves cluster time
+// 10 minutes past its end. It returns the query of a range that has the show.
+func endShowWithAbsentParts(t *testing.T) (_ *apiClient, _ launcher.Channel, query string) {
 	followers := []string{"west-regional-0", "north-regional-0"}
 	api := newAPIClient(t, startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 10 * time.Second }}))
 	for _, name := range followers {
@@ -52,8 +57,8 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 	})
 	api.waitForParts("shop", media.TrackAudio, 15)
 	publisher.Load().Close()
-	require.NoError(t, api.Kill(t.Context(), origin))
-	query := "?to=" + time.Now().Add(time.Second).UTC().Format(time.RFC3339)
+	require.NoError(t, api.Kill(t.Context(), lostOrigin))
+	query = "?to=" + time.Now().Add(time.Second).UTC().Format(time.RFC3339)
 	callAdmin := func(node launcher.Node, fault string, body map[string]int64) {
 		admin := launcher.Description{APIURL: node.AdminURL}
 		require.NoError(t, admin.CallAPI(t.Context(), http.MethodPost, "/debug/faults/"+fault, body, nil))
@@ -63,7 +68,7 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 		callAdmin(node, "disk", map[string]int64{})
 	}
 	api.waitForShowState("shop", "ended")
-	survivors := slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == origin })
+	survivors := slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == lostOrigin })
 	for _, node := range survivors {
 		callAdmin(node, "clock", map[string]int64{"step_ms": (10 * time.Minute).Milliseconds()})
 	}
@@ -75,12 +80,18 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 			return nil
 		})
 	}
+	return api, channel, query
+}
+
+func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
+	t.Parallel()
+	api, channel, query := endShowWithAbsentParts(t)
 	const path = "GET /v1/channels/shop/recording."
 	final := api.waitForManifest(path+"json"+query, func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
 	require.NotEmpty(t, final.AbsentParts)
 	whole := api.waitForManifest(path+"json", func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
 
-	require.NoError(t, api.Restart(t.Context(), origin, ""))
+	require.NoError(t, api.Restart(t.Context(), lostOrigin, ""))
 	api.waitForManifest(path+"json"+query+"&absent_parts=none", func(manifest recording.Manifest) bool { return len(manifest.Parts) > len(final.Parts) })
 	for _, parameters := range []string{query, query + "&absent_parts=" + final.AbsentParts} {
 		require.Equal(t, final.SHA256, api.waitForManifest(path+"json"+parameters, func(recording.Manifest) bool { return true }).SHA256)
@@ -100,9 +111,25 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 
 func TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain(t *testing.T) {
 	t.Parallel()
+	requireNoArchivedFrameIsSavedAgain(t, 8*time.Second, func(string) {})
+}
+
+func TestReplicaThatReturnsDuringAnOutageOfTheArchiveSavesNoArchivedFrameAgain(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) {
+		requireNoArchivedFrameIsSavedAgain(t, 45*time.Second, func(archiveDirectory string) {
+			// A link to itself makes each read fail, and no file absent.
+			require.NoError(t, os.Rename(archiveDirectory, filepath.Join(t.TempDir(), "archive")))
+			require.NoError(t, os.Symlink(archiveDirectory, archiveDirectory))
+		})
+	})
+}
+
+// requireNoArchivedFrameIsSavedAgain restarts a follower after retention, and watches it for observationTime.
+func requireNoArchivedFrameIsSavedAgain(t *testing.T, observationTime time.Duration, beforeRestart func(archiveDirectory string)) {
 	const follower = "west-regional-0"
+	archiveDirectory := t.TempDir()
 	api := newAPIClient(t, startCluster(t, launcher.Options{
-		Archive: "file://" + t.TempDir(), ConfigureNode: func(_ cluster.Node, node *config.Node) { node.Retention = 10 * time.Second },
+		Archive: "file://" + archiveDirectory, ConfigureNode: func(_ cluster.Node, node *config.Node) { node.Retention = 10 * time.Second },
 	}))
 	publisher := startHost(t, api.Cluster, createChannel(t, api.Cluster, "auction", "east"), endShowOnStop)
 	var chunkCount atomic.Int64
@@ -131,10 +158,11 @@ func TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain(t *testing.T)
 	node, _ := api.FindNode(follower)
 	earlierLog, err := os.ReadFile(node.LogFile)
 	require.NoError(t, err)
+	beforeRestart(archiveDirectory)
 	require.NoError(t, api.Restart(t.Context(), follower, ""))
 	require.NoError(t, api.WaitUntilReady(t.Context(), follower))
 	// The node offers its chunks within a few seconds. Nothing signals that it has none to offer.
-	time.Sleep(8 * time.Second)
+	time.Sleep(observationTime)
 	log, err := os.ReadFile(node.LogFile)
 	require.NoError(t, err)
 	require.NotContains(t, string(log[len(earlierLog):]), "streamed frames")

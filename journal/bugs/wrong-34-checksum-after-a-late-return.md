@@ -40,9 +40,15 @@ The first version stored nothing for a range without `to`, so the tester's origi
 | One version for the whole channel | One request would take the returned frames out of every other range |
 | Store every final export | The registry would grow with the reads |
 
-**Cost.** One round trip to the replicas for each export of a range that is over, up to 1 s if one has just failed, and one registry write for each such range during a node's loss. A record grows by at most 32 KiB. A node of 5237dcef ignores the versions, drops them if it rewrites the record, and refuses a field with `end`. A restore has the versions of its backup.
+**Cost.** One round trip to the replicas for each export of a range that is over, up to 1 s if one has just failed, and one registry write for each such range during a node's loss. A record grows by at most 32 KiB. A node of 5237dcef ignores the versions, drops them if it rewrites the record, and refuses a field with `end`. A restore has the versions of its backup, or of a newer regional directory.
 
 **Tests.** `TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart` is now a test on real processes. `TestAbsentPartsRepeatAnExportAfterTheyAreSaved` also adds entries.
+
+## A restore dropped the versions after its backup
+
+A restore that read a newer regional directory ignored its versions, so a final checksum changed. It now takes them. `TestRestoreTakesTheRecordingVersionsOfANewerDirectory` and `TestFinalRecordingSurvivesARestoreWithARegionalDirectory` both failed first.
+
+**Left**, as expected failures: a restore without such a directory (`TestFinalRecordingSurvivesARestoreWithoutARegionalDirectory`), and the ranges beyond about 200 (`TestEachFinalRangeOfAnArchivedChannelGetsAStoredVersion`).
 
 ## A returning node saved archived frames again
 

@@ -85,6 +85,14 @@ func mergeWithdrawals(channel, newer *cluster.Channel) {
 	channel.RevokedSubjects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(channel.RevokedSubjects, newer.RevokedSubjects))))
 }
 
+// mergeRecordingVersions gives channel the RecordingVersions of newer, unless that is another channel with the
+// same ID, or has none. A deletion and a node of 5237dcef both drop them.
+func mergeRecordingVersions(channel, newer *cluster.Channel) {
+	if len(newer.RecordingVersions) > 0 && newer.GetFirstGeneration() == channel.GetFirstGeneration() {
+		channel.RecordingVersions = newer.RecordingVersions
+	}
+}
+
 // mergeEnd gives channel the end in newer. It reopens no channel.
 func mergeEnd(channel, newer *cluster.Channel) {
 	if channel.Ended = channel.Ended || newer.Ended; newer.EndedAt.After(channel.EndedAt) {

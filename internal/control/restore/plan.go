@@ -113,6 +113,7 @@ func buildPlan(in inputs) (cluster.Update, *Result, error) {
 		for _, record := range copies {
 			if compareRecords(record, recordCopy{original, &in.backup}) > 0 {
 				mergeWithdrawals(&channel, record.Channel)
+				mergeRecordingVersions(&channel, record.Channel)
 			}
 		}
 		if latest := copies[len(copies)-1]; latest.AppearsDeleted() && !channel.IsDeleting || latest.GetFirstGeneration() != channel.GetFirstGeneration() {
