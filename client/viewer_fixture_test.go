@@ -46,6 +46,8 @@ type mockShow struct {
 	keyframeInterval uint64
 	// secondShowIndex, unless 0, starts another show without an entry that ends the first.
 	secondShowIndex uint64
+	// omitsShowStart makes the entries those of an origin of 5237dcef.
+	omitsShowStart bool
 	// lastIndex ends the show if it is not 0.
 	lastIndex uint64
 	// topTrackIndex is a discontinuity, before which the sessions do not list v0.
@@ -172,7 +174,7 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 		entry.Tracks = entry.Tracks[1:]
 	}
 	entry.IsHandoverDue = s.handoverIndexes[0] <= index && index < s.handoverIndexes[1]
-	if index >= s.secondShowIndex {
+	if index >= s.secondShowIndex && !s.omitsShowStart {
 		entry.ShowStartIndex = s.secondShowIndex
 	}
 	entry.NextEventSequence = index/mockEventInterval + 2

@@ -53,10 +53,8 @@ func TestReplayWithDistantKeyframesPlaysFromALink(t *testing.T) {
 	})
 }
 
-// The video pauses from 3 to 17 s, and its next keyframe is at 20 s.
 func TestReplayDecodesThePicturesAfterALongPause(t *testing.T) {
-	clip := encodeClip(t, "30", "-t", "22", "-vf", "select='not(between(t,3,17))'", "-fps_mode", "passthrough",
-		"-g", "3000", "-force_key_frames", "20", "-x264-params", "bframes=2:ref=3:cabac=1:scenecut=0")
+	clip := encodeClipWithAPause(t, "bframes=2:ref=3:cabac=1:scenecut=0")
 	tab, show := openEndedShow(t, clip)
 	expected, _ := decodeFrames(t, clip)
 	decoded, _ := decodeFrames(t, show.ReplayURL)

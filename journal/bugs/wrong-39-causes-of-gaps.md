@@ -14,6 +14,6 @@
 
 The log is the same whether a host was idle or sent into a cluster that was down, so neither `off_air` nor `not_saved` can be right for both. Such a gap of over a minute now reads `interrupted` (`TestIdleTimeAfterARestartIsNoLoss`). A shorter one keeps `not_saved`, since the host was sending at its start.
 
-**Left.** A session that is lost whole after a recorded end leaves no evidence. A loss that lasts for over 6 minutes after a range reads `host_outage` there, because only the next frame's number shows it. Nothing was tried for a slow replica with a longer `retention`.
+**Left.** A session that is lost whole after a recorded end leaves no evidence. A loss that lasts for over 6 minutes after a range reads `host_outage` there, because only the next frame's number shows it. Nothing was tried for a slow replica with a longer `retention`. Its entries are also omitted if it is fast, but is asked after two that have expired them. Expected failures: `TestSessionThatIsLostWholeIsReported`, `TestRangeFarBeforeTheEndOfALongLossHasItsCause`, `TestScanOmitsNoEntryThatOnlyASlowReplicaRetains`.
 
 **Tests.** `TestRangesListTheLongLossesAndPausesOfOneTrack`, `TestRangeLongAfterTheStartOfALossHasItsCause`, `TestTimeBeforeADerivedRenditionIsNoOutageOfTheHost`.

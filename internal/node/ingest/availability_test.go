@@ -74,10 +74,14 @@ func TestOutageNeedsAMajorityOfTheMembersAndNoContradiction(t *testing.T) {
 
 // startAvailabilityMonitor runs a monitor on node as the registry's leader.
 func (f *fixture) startAvailabilityMonitor(node *servicetest.Node) {
+	f.startAvailabilityMonitorAs(node, true)
+}
+
+func (f *fixture) startAvailabilityMonitorAs(node *servicetest.Node, isLeader bool) {
 	target, err := json.Marshal(webhook.Target{URL: f.webhookURL})
 	require.NoError(f, err)
 	node.Directory.Apply(cluster.Update{Settings: []cluster.Setting{{Key: webhook.SettingKey, Revision: 1, Value: target}}})
-	node.Run(NewAvailabilityMonitor(node.Environment, func() bool { return true }).Run)
+	node.Run(NewAvailabilityMonitor(node.Environment, func() bool { return isLeader }).Run)
 }
 
 func TestShowWithoutAQuorumIsReportedAsUnavailable(t *testing.T) {

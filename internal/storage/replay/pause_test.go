@@ -28,6 +28,17 @@ func (l *scriptedLog) generateEntry() (*media.IndexRecord, []media.Part) {
 	return record, parts
 }
 
+// A slate resets the decoder with an IDR picture. A blank picture is none.
+func requireNoDependenceOnASlate(t require.TestingT, pictures []replayPicture) {
+	isReset := false
+	for _, picture := range pictures {
+		if picture.isKeyframe {
+			isReset = picture.session == ""
+		}
+		require.False(t, picture.session != "" && isReset, "the picture at %s depends on a slate", picture.offset)
+	}
+}
+
 func TestPicturesAfterALongPauseFollowNoSlate(t *testing.T) {
 	property.Check(t, func(r *rapid.T) {
 		log := newScriptedLog(r)
@@ -46,14 +57,7 @@ func TestPicturesAfterALongPauseFollowNoSlate(t *testing.T) {
 		show := log.shows.GetLatest()
 		pictures, _ := log.readReplay(show)
 		require.Equal(r, log.pictureCount, len(listHostPictures(pictures)))
-		// A slate resets the decoder with an IDR picture. A blank picture is none.
-		isReset := false
-		for _, picture := range pictures {
-			if picture.isKeyframe {
-				isReset = picture.session == ""
-			}
-			require.False(r, picture.session != "" && isReset, "the picture at %s depends on a slate", picture.offset)
-		}
+		requireNoDependenceOnASlate(r, pictures)
 		// A segment that loses its blank pictures loses no frame.
 		for index := range show.Timeline.Segments {
 			plan := show.PlanSegment(show.Timeline.FirstNumber + index)

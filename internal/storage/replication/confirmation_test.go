@@ -11,11 +11,16 @@ import (
 
 // saveOnOneDisk returns a slot that b has marked as saved, that a holds as tentative, and that c lacks.
 func (s *simulation) saveOnOneDisk() Slot {
-	slot, until := Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}, s.now+150*time.Millisecond
+	slot := Slot{s.getStatus("a").Top.Index, media.VideoTrack(1)}
+	s.saveSlotOnOneDisk(slot)
+	return slot
+}
+
+func (s *simulation) saveSlotOnOneDisk(slot Slot) {
+	until := s.now + 150*time.Millisecond
 	s.findNode("a").links["c"].cappedUntil, s.findNode("b").links["a"].cutUntil = until, until
 	s.findNode("a").appendPart(slot, 0)
 	s.advance(100 * time.Millisecond)
-	return slot
 }
 
 func (n *simulatedNode) isServing(slot Slot) bool {
