@@ -340,8 +340,8 @@ func (c *channel) addNextRecords(ctx context.Context, record *cluster.Channel) (
 		}
 		if saved, err := media.DecodeIndexRecord(payload); err == nil {
 			c.addRecord(record, saved)
-		} else if generation := media.GenerationOf(key.Index); record.Deleted && generation < record.Generation {
-			key.Index = media.FirstIndex(generation+1) - 1
+		} else if record.Deleted && media.GenerationOf(key.Index) < record.Generation {
+			key.Index = findNextGenerationStart(record, key.Index) - 1
 		} else {
 			return key.Index, nil
 		}

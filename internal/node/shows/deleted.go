@@ -28,7 +28,7 @@ type deletedSlotRequest struct {
 
 // hasDeletedEntries reports whether the disk has the entry at index of the deleted channel, or the start of a later generation.
 func (s *Service) hasDeletedEntries(record *cluster.Channel, index uint64) bool {
-	for ; isOwnIndex(record, index); index = media.FirstIndex(media.GenerationOf(index) + 1) {
+	for ; isOwnIndex(record, index); index = findNextGenerationStart(record, index) {
 		if key := (media.PartKey{Channel: record.ID, Index: index}); s.log.GetDeletedHash(key) != 0 {
 			if payload, _ := s.log.ReadDeleted(key); payload != nil {
 				return true
@@ -52,7 +52,7 @@ func (s *Service) discoverDeletedChannel(stream replication.StreamID, loaded []*
 	}
 	for _, history := range record.ListHistories() {
 		if last := history.Sets[len(history.Sets)-1]; history.FirstGeneration <= stream.Generation && stream.Generation <= last.Generation {
-			key.FirstGeneration, known = history.FirstGeneration, knownRecord{Generation: last.Generation, Replicas: last.Replicas}
+			key.FirstGeneration, known = history.FirstGeneration, newKnownRecord(last, history.Sets[:len(history.Sets)-1])
 		}
 	}
 	hasStream := func(c *channel) bool {

@@ -160,7 +160,7 @@ func (c *channel) importUncatalogedSlots(ctx context.Context, name string, recor
 		if err != nil {
 			return err
 		} else if index += count; c.service.log.GetDeletedHash(media.PartKey{Channel: c.key.ID, Index: index - 1}) == 0 {
-			index = media.FirstIndex(media.GenerationOf(index) + 1)
+			index = findNextGenerationStart(record, index)
 		}
 	}
 	// The next step holds those entries.

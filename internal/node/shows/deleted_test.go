@@ -98,6 +98,50 @@ func TestShowsOfADeletedChannelOutlastNewDisks(t *testing.T) {
 	})
 }
 
+// A restore skips generations, and no catalog has passed them at the deletion.
+func TestShowsOfAChannelThatIsDeletedAfterARestoreAreArchived(t *testing.T) {
+	runSeeds(t, func(s *simulation, c *simulatedCluster) {
+		c.startNodes()
+		s.runShow(c, 4*time.Second)
+		s.runFor(20 * time.Second)
+		for restoreIndex := range uint32(1 + s.random.IntN(2)) {
+			backup := c.backUpParts()
+			c.backUpCatalogs(backup)
+			c.stopNodes()
+			c = c.restoreBackupWithFloor(backup, 20_000*(restoreIndex+1))
+			s.clusters[0] = c
+			c.setStoreFault(storeRefuses)
+			for range s.random.IntN(2) {
+				c.startGeneration()
+			}
+			c.startHost()
+			s.runFor(time.Second)
+			s.runForUpTo(8 * time.Second)
+		}
+		c.deleteChannel()
+		// After 5 later channels with two generations, the directory has no history of the first.
+		for range []int{0, 1, 6}[s.random.IntN(3)] {
+			c.createChannel()
+			c.startGeneration()
+			c.deleteChannel()
+		}
+		s.runFor(15 * time.Second)
+		for _, node := range c.nodes {
+			require.Zero(s, node.process.service.countDeletedRepairs(), "the repairs of node %s", node.name)
+		}
+		if s.random.IntN(2) == 0 {
+			c.stopNodes()
+			c.startNodes()
+		}
+		if s.random.IntN(2) == 0 {
+			s.replaceDisk(c.nodes[s.random.IntN(3)])
+		}
+		c.setStoreFault(storeWorks)
+		s.runFor(settleDuration)
+		s.requireReplays(listItems(c.entries))
+	})
+}
+
 func TestCopyOfADeletedChannelCountsAsARepairWhileAPeerIsSilent(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
 		c.startNodes()

@@ -12,11 +12,21 @@ import (
 type knownRecord struct {
 	Generation uint32   `json:"generation"`
 	Replicas   []string `json:"replicas"`
+	// EarlierGenerations has the generation of each of the record's EarlierSets.
+	EarlierGenerations []uint32 `json:"earlier_generations,omitempty"`
 	// DeletedAt is zero if the record was not a tombstone.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 }
 
-// getRecord returns the channel's record. That of a deleted channel has only its last generation and replicas, and its deletion as EndedAt.
+func newKnownRecord(last cluster.ReplicaSet, earlierSets []cluster.ReplicaSet) knownRecord {
+	known := knownRecord{Generation: last.Generation, Replicas: last.Replicas}
+	for _, set := range earlierSets {
+		known.EarlierGenerations = append(known.EarlierGenerations, set.Generation)
+	}
+	return known
+}
+
+// getRecord returns the channel's record. That of a deleted channel has only its generations, the replicas of the last one, and its deletion as EndedAt.
 func (c *channel) getRecord() *cluster.Channel {
 	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
 	if record.Revision > 0 && newChannelKey(&record) == c.key {
@@ -34,17 +44,21 @@ func (c *channel) getRecord() *cluster.Channel {
 		if tombstone.Generation, tombstone.Replicas = known.Generation, known.Replicas; !known.DeletedAt.IsZero() {
 			tombstone.EndedAt = known.DeletedAt
 		}
+		for _, generation := range known.EarlierGenerations {
+			tombstone.EarlierSets = append(tombstone.EarlierSets, cluster.ReplicaSet{Generation: generation})
+		}
 	}
 	return tombstone
 }
 
 // observeRecord takes a record or a tombstone of this channel from the directory.
 func (c *channel) observeRecord(record *cluster.Channel) {
-	seen := knownRecord{Generation: record.Generation, Replicas: record.Replicas}
+	seen := newKnownRecord(record.ReplicaSet, record.EarlierSets)
 	if record.Deleted && record.LastDeletion != nil {
 		seen.DeletedAt = record.LastDeletion.Time
 	}
-	if known := c.knownRecord.Load(); known == nil || known.Generation != seen.Generation || !known.DeletedAt.Equal(seen.DeletedAt) || !slices.Equal(known.Replicas, seen.Replicas) {
+	if known := c.knownRecord.Load(); known == nil || known.Generation != seen.Generation || !known.DeletedAt.Equal(seen.DeletedAt) || !slices.Equal(known.Replicas, seen.Replicas) ||
+		!slices.Equal(known.EarlierGenerations, seen.EarlierGenerations) {
 		c.knownRecord.Store(&seen)
 	}
 }
@@ -59,4 +73,16 @@ func (c *channel) mergeKnownRecord(other *knownRecord) {
 // isOwnIndex reports whether index precedes the next channel with the ID.
 func isOwnIndex(record *cluster.Channel, index uint64) bool {
 	return media.GenerationOf(index) <= record.Generation
+}
+
+// findNextGenerationStart returns the first index of the generation of record that follows the one of index, or an index that fails isOwnIndex.
+// Generations are not consecutive: a restore skips thousands.
+func findNextGenerationStart(record *cluster.Channel, index uint64) uint64 {
+	generation := media.GenerationOf(index)
+	for _, set := range record.EarlierSets {
+		if set.Generation > generation {
+			return media.FirstIndex(set.Generation)
+		}
+	}
+	return media.FirstIndex(max(record.Generation, generation+1))
 }
