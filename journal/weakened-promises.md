@@ -47,6 +47,6 @@ A model compared the documents of the two commits. This is the verdict on each d
 
 | State | Exceptions |
 |---|---|
-| Fixed | A fifth rendition loses a keyframe interval. Viewed frames are lost if no host returns within 5 minutes. Backlogs expire under load. A resumed download joins two versions. 2,000 streamed channels collapse the regional tier. Viewers get a frame twice |
-| [Known issues](../docs/known-issues.md) | Upgrades from 0.4.0, estimated capture times, a repeated `id` after every copy is lost, restores, stale nodes, replays in caches, SRT's plain key, stock players, and the misses of time |
+| Fixed | A fifth rendition loses a keyframe interval. Viewed frames are lost if no host returns within 5 minutes. Backlogs expire under load. 2,000 streamed channels collapse the regional tier. Viewers get a frame twice |
+| [Known issues](../docs/known-issues.md) | Upgrades from 0.4.0, estimated capture times, a repeated `id` after every copy is lost, resumed downloads, restores, stale nodes, replays in caches, SRT's plain key, stock players, and the misses of time |
 | Limits of the design, which stay documented | Unarchived media goes when the store fails until the disks are 85% full. A closed seller's page loses its unsaved frames. SRT and WHIP hosts lose frames with their node. The audit log omits reads. Push viewers can have frames that others get as filler |
