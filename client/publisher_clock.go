@@ -8,8 +8,10 @@ import (
 const (
 	// clockDriftBound is the assumed bound on the relative rate error of two clocks, as a divisor.
 	clockDriftBound = 2000
-	// maxFirstClockError is the error bound up to which one sample is enough.
+	// One sample is enough if its error bound is at most maxFirstClockError, and its ping was sent within maxFirstPingDelay
+	// of the publisher's start. The frames that are written before the sample keep its error, and a starting node holds pings.
 	maxFirstClockError = 250 * time.Millisecond
+	maxFirstPingDelay  = time.Second
 )
 
 // clockEstimator maps the publisher's monotonic clock to cluster time. It keeps
@@ -34,5 +36,5 @@ func (c *clockEstimator) addSample(sentAt, receivedAt time.Duration, clusterTime
 		c.start, c.errorBound, c.sampledAt = start, errorBound, receivedAt
 	}
 	c.firstPongAt = cmp.Or(c.firstPongAt, receivedAt)
-	c.isSettled = c.isSettled || errorBound <= maxFirstClockError || sentAt >= c.firstPongAt
+	c.isSettled = c.isSettled || errorBound <= maxFirstClockError && sentAt <= maxFirstPingDelay || sentAt >= c.firstPongAt
 }

@@ -57,6 +57,22 @@ func TestClockIsNotSettledByPongsThatWaitedInAnOutage(t *testing.T) {
 	require.Equal(t, start, clock.start)
 }
 
+// A starting node holds the first ping until it knows cluster time.
+func TestSessionOfAHostWithABacklogIgnoresAHeldPing(t *testing.T) {
+	const sentAt, delay = 16 * time.Second, 10 * time.Millisecond
+	start := time.Unix(1_800_000_000, 0)
+	for holdDuration := time.Duration(0); holdDuration < time.Second; holdDuration += 50 * time.Millisecond {
+		var clock clockEstimator
+		receivedAt := sentAt + holdDuration + 2*delay
+		clock.addSample(sentAt, receivedAt, start.Add(receivedAt-delay))
+		if !clock.isSettled {
+			clock.addSample(receivedAt, receivedAt+2*delay, start.Add(receivedAt+delay))
+		}
+		require.True(t, clock.isSettled)
+		require.Equal(t, start, clock.start, "the ping was held for %s", holdDuration)
+	}
+}
+
 func TestResendIsIdenticalAfterTheClockEstimateChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frameCount, fastInterval = 500, media.AudioFrameSamples * time.Second / 48480

@@ -305,6 +305,8 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 	if p.session == 0 && p.clock.isSettled {
 		p.session = uint64(p.clock.start.UnixMicro())
 		p.selectOrigin()
+	} else if p.session == 0 && link.awaitingSince.IsZero() {
+		p.sendPing(link, now)
 	}
 }
 

@@ -4,6 +4,8 @@
 const CLOCK_DRIFT_BOUND = 2000;
 /** The error bound in ms up to which one sample is enough. */
 const MAX_FIRST_CLOCK_ERROR = 250;
+/** The latest send time in ms of such a sample. Earlier frames keep its error, and a starting node holds pings. */
+const MAX_FIRST_PING_DELAY = 1000;
 
 /** Maps the publisher's clock to cluster time, by the sample with the smallest error bound. */
 export class ClusterClock {
@@ -25,6 +27,6 @@ export class ClusterClock {
       [this.start, this.errorBound, this.sampledAt] = [start, errorBound, receivedAt];
     }
     this.firstPongAt ||= receivedAt;
-    this.isSettled ||= errorBound <= MAX_FIRST_CLOCK_ERROR || sentAt >= this.firstPongAt;
+    this.isSettled ||= (errorBound <= MAX_FIRST_CLOCK_ERROR && sentAt <= MAX_FIRST_PING_DELAY) || sentAt >= this.firstPongAt;
   }
 }

@@ -268,6 +268,8 @@ export class Router implements LinkOwner {
     if (this.session === 0 && this.clock.isSettled) {
       this.session = this.clock.start;
       this.selectOrigin(now);
+    } else if (this.session === 0 && state.awaitingSince === undefined) {
+      link.sendPing(now, false);
     }
   }
 
