@@ -225,3 +225,36 @@ func TestVideoThatADeletedChannelLacksHasItsTrueCause(t *testing.T) {
 		})
 	}
 }
+
+// A drain waits for CountPendingDeletions. The last part can be saved at any time before the deletion, or never.
+func TestDeletedChannelAwaitsNoUnsavedPart(t *testing.T) {
+	runSeeds(t, func(s *simulation, c *simulatedCluster) {
+		c.startNodes()
+		c.startHost()
+		s.runFor(4 * time.Second)
+		unsaved := map[uint64][]byte{}
+		c.host.editEntry = func(entry *savedEntry) {
+			unsaved[entry.record.Entry.Index] = entry.slots[media.TrackVideo0]
+			delete(entry.slots, media.TrackVideo0)
+		}
+		s.runFor(8 * time.Second)
+		c.endShow()
+		s.runForUpTo(time.Minute)
+		isSavedLate := s.random.IntN(2) == 0
+		if isSavedLate {
+			c.update(func() {
+				for index, payload := range unsaved {
+					c.findEntry(index).slots[media.TrackVideo0] = payload
+				}
+			})
+		}
+		c.deleteChannel()
+		s.runFor(2 * maxPartWait)
+		for _, node := range c.nodes {
+			require.Zero(s, node.process.service.CountPendingDeletions(), "node %s", node.name)
+		}
+		if isSavedLate {
+			s.requireArchive(c)
+		}
+	})
+}

@@ -183,11 +183,31 @@ func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
 			return err
 		}
 	} else if job.plan.IsArchived() {
-		if input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, job.plan); err != nil || input.CountMissingSlots() >= job.plan.MissingCount {
+		// The replicas save no part once they know of a deletion, and maxPartWait is their time to learn of it.
+		record := c.getRecord()
+		isLastSearch := record.Deleted && c.service.now().Sub(record.EndedAt) >= maxPartWait
+		input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, job.plan)
+		if err != nil {
 			return err
+		} else if input.CountMissingSlots() >= job.plan.MissingCount {
+			if isLastSearch {
+				c.stopAwaitingParts(job)
+			}
+			return nil
 		}
 	}
 	return c.replaceSegment(ctx, job)
+}
+
+// stopAwaitingParts ends the searches for the parts that the archive lacks of job's segment, and the expiry hold for them.
+func (c *channel) stopAwaitingParts(job segmentJob) {
+	c.update(func() {
+		if show := c.catalog.FindShow(job.showID); show != nil && show.Timeline != nil {
+			if segment := show.Timeline.FindSegment(job.plan.Number); segment != nil {
+				segment.MissingCount, c.hasChanged, c.isUrgent = 0, true, true
+			}
+		}
+	})
 }
 
 // createSegment builds and writes the transport stream of each rendition in one buffer, and then the other files. It replaces none.
