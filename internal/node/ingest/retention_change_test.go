@@ -35,7 +35,8 @@ func TestArchiveIsReadAfterTheRetentionIsLengthened(t *testing.T) {
 	archive := f.getArchive("a")
 	f.waitUntil(func() bool {
 		batches, _ := archive.fetchBatches(t.Context(), testChannel)
-		return len(batches) == 2
+		// The third replica's repair can copy the event before this read.
+		return len(batches) == 2 || len(batches) == len(replicaNames)
 	})
 }
 
