@@ -10,6 +10,8 @@ On processes, with a keyframe every 2 s, a push and an LL-HLS viewer each change
 
 The edge tester, a model, then found that push viewers with `MaxBitrate` had no video after a host of three renditions stopped its lowest: 6 of 6 for 40 s. The edge never substituted a higher rendition, and left that step to a probe. The players also sent a new request whenever availability changed their highest rendition, which cost 0.5 to 1 s of video each time once the edge did substitute. Now the edge changes up and back by itself, and the players keep their request. All 6 changed after 2.6 s without a gap, and a lowest rendition that stops for 3 s in every 5 caused none, in one run each. Why the probe never succeeded in that case was not found.
 
-**Cost.** An edge of an earlier release does not return a viewer that joined above its maximum bitrate. A capped site, or a viewer with a maximum bitrate, takes a higher bitrate while the lowest rendition is absent.
+The links tester, a model, then found a regression of that change. The edge stepped up on any path without a known limit, so a pause of 1.5 s in the lowest of 2500 and 200 kbit/s sent the higher to viewers on 450 kbit/s. They lost up to 717 ms of audio, and 6 of 30 viewers had no video for over 6 s. The step now needs a measured capacity, or 4 s of absence on a path that has not been the limit. In two runs, the same scenario then had at most 6 ms of audio gap and no violation. In one run with a pause of 12 s it had no audio gap, and no video during the pause, since none of its paths carries 2500 kbit/s. The players' ladders do not have this rule, and are unchanged.
 
-**Tests.** `TestLowestPresentRenditionPassesTheCap`, `TestRenditionThatReplacedTheLowestContinuesUntilItsViewersHaveLeft`, `TestAdaptiveResponseExceedsItsLimitOnlyWithoutALowerRendition`, `TestAdaptiveResponseCarriesAHigherRenditionWhileTheLowestIsAbsent` and two ladder vectors for both players.
+**Cost.** On a fast path whose capacity is not measured, a push viewer with `MaxBitrate` changes after 6.5 s instead of 2.6 s. An edge of an earlier release does not return a viewer that joined above its maximum bitrate. A capped site, or a viewer with a maximum bitrate, takes a higher bitrate while the lowest rendition is absent.
+
+**Tests.** `TestLowestPresentRenditionPassesTheCap`, `TestRenditionThatReplacedTheLowestContinuesUntilItsViewersHaveLeft`, `TestAdaptiveResponseExceedsItsLimitOnlyWithoutALowerRendition`, `TestAdaptiveResponseCarriesAHigherRenditionWhileTheLowestIsAbsent`, `TestUnmeasuredPathStepsUpOnlyAfterTheAbsenceTimeout` and two ladder vectors for both players.

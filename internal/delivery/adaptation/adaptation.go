@@ -48,6 +48,8 @@ const (
 	// A step down is likely for constraintMemory after a path has left bytes undelivered at under constraintRatio times the top bitrate.
 	constraintRatio  = 4
 	constraintMemory = 20 * time.Second
+	// absenceTimeout is how long a response waits for an absent lowest rendition before it steps up without a measured capacity.
+	absenceTimeout = 4 * time.Second
 )
 
 // Ladder has the bit/s that each rendition takes on the connection, audio included. It is 0 for one that the viewer cannot get.
@@ -264,10 +266,9 @@ func (c *Controller) IsConstrained(now time.Duration) bool {
 	return now-c.constrainedTime < constraintMemory
 }
 
-// CanCarryLowest reports whether nothing shows that the path is too slow for a lowest rendition of bitrate.
-func (c *Controller) CanCarryLowest(now time.Duration, bitrate float64) bool {
-	capacity := float64(c.GetCapacity(now))
-	return !c.IsConstrained(now) || capacity == 0 || capacity >= lowestHeadroom*bitrate
+// CanCarryLowest reports whether the response may step up to a rendition of bitrate that has been the lowest for the duration absence.
+func (c *Controller) CanCarryLowest(now, absence time.Duration, bitrate float64) bool {
+	return float64(c.GetCapacity(now)) >= lowestHeadroom*bitrate || absence >= absenceTimeout && !c.IsConstrained(now)
 }
 
 // GetCapacity returns the estimated bit/s of the path, or 0 if it is unknown.

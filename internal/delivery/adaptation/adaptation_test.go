@@ -200,6 +200,14 @@ func TestOnlyAPathThatHasShownItsLimitRefusesAHigherLowestRendition(t *testing.T
 	for bitrate, expected := range map[float64]bool{50e6: true, 800e3: false} {
 		s := newFluidSession(bitrate, time.Second)
 		s.run(10 * time.Second)
-		require.Equal(t, expected, s.CanCarryLowest(s.now, testLadder[0]), bitrate)
+		require.Equal(t, expected, s.CanCarryLowest(s.now, absenceTimeout, testLadder[0]), bitrate)
 	}
+}
+
+func TestUnmeasuredPathStepsUpOnlyAfterTheAbsenceTimeout(t *testing.T) {
+	c := New(0, Sample{}, 2, false)
+	require.False(t, c.CanCarryLowest(time.Minute, absenceTimeout-1, testLadder[0]))
+	require.True(t, c.CanCarryLowest(time.Minute, absenceTimeout, testLadder[0]))
+	c.probe.provenBitrate = testLadder[0]
+	require.True(t, c.CanCarryLowest(time.Minute, 0, testLadder[0]), "a measured capacity needs no timeout")
 }

@@ -80,10 +80,13 @@ func TestAdaptiveResponseCarriesAHigherRenditionWhileTheLowestIsAbsent(t *testin
 		}
 		return track
 	}
-	const keyframeEntries = modelKeyframeInterval / 5
+	const keyframeEntries, timeoutEntries = modelKeyframeInterval / 5, 4 * modelStepsPerSecond / 5
+	absent := media.TrackSet(0).With(lowTrack)
 	require.Equal(t, lowTrack, playEntries(2*keyframeEntries, 0))
 	for range 2 {
-		require.Equal(t, topTrack, playEntries(absentEntries+keyframeEntries, media.TrackSet(0).With(lowTrack)))
+		require.Zero(t, playEntries(absentEntries+keyframeEntries, absent), "a pause causes no step up on an unmeasured path")
+		require.Equal(t, lowTrack, playEntries(presentEntries+2*keyframeEntries, 0))
+		require.Equal(t, topTrack, playEntries(absentEntries+timeoutEntries+keyframeEntries, absent))
 		require.Equal(t, lowTrack, playEntries(presentEntries+2*keyframeEntries, 0), "the limit applies again")
 	}
 }

@@ -58,6 +58,8 @@ type adaptiveStream struct {
 	// A Poll before skipDeadline needs no sample, and skipTime is that of the latest such Poll. Both count from the
 	// request. They spare those Polls the controller, whose memory has left the CPU's caches since the last frame.
 	skipDeadline, skipTime time.Duration
+	// absenceStart is the time since which only renditions above the requested one are offered, or zero.
+	absenceStart time.Time
 }
 
 // finishPoll leaves the rest of the window to the next Poll.
@@ -164,6 +166,11 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 		}
 		e.planSubstitute(current, now)
 		stream.settledSerial = 0
+	case !adaptive.absenceStart.IsZero() && !stream.offered.Contains(stream.substitute):
+		// The result of canCarry changes with time, without a new status.
+		if e.planSubstitute(current, now); stream.substitute != e.track {
+			stream.settledSerial = 0
+		}
 	}
 	if adaptive.hasStarted {
 		e.applyMethod(output, current, decision.Method, now)

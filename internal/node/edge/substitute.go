@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
@@ -33,6 +34,8 @@ func (e *exchange) planSubstitute(current *view, now time.Time) {
 	if !stream.request.AllowsSubstitute && stream.request.MaxRendition == 0 || !current.isWarm {
 		return
 	}
+	absenceStart := cmp.Or(stream.adaptiveState.absenceStart, now)
+	stream.adaptiveState.absenceStart = time.Time{}
 	if stream.substitute = stream.preferred; !stream.preferred.IsVideo() {
 		return
 	}
@@ -41,7 +44,10 @@ func (e *exchange) planSubstitute(current *view, now time.Time) {
 	requested := max(stream.preferred, min(stream.request.MaxRendition, formats.findLowestRendition()))
 	if selected, found := selectSubstitute(requested, stream.offered, formats); found {
 		stream.substitute = selected
-	} else if lowest := formats.findLowestOffered(stream.offered); stream.adaptive != nil && stream.offered.Contains(lowest) && e.canCarry(formats, lowest, now) {
+		return
+	}
+	stream.adaptiveState.absenceStart = absenceStart
+	if lowest := formats.findLowestOffered(stream.offered); stream.adaptive != nil && stream.offered.Contains(lowest) && e.canCarry(formats, lowest, now) {
 		stream.substitute = lowest
 	} else if e.track != media.TrackIndex {
 		stream.substitute = e.track
@@ -51,7 +57,7 @@ func (e *exchange) planSubstitute(current *view, now time.Time) {
 // canCarry reports whether an adaptive response may change to track, the lowest offered one, without a probe.
 func (e *exchange) canCarry(formats *formats, track media.Track, now time.Time) bool {
 	controller := e.push.adaptive.controller
-	return controller != nil && controller.CanCarryLowest(now.Sub(e.startTime), e.estimateBitrate(formats, track, now))
+	return controller != nil && controller.CanCarryLowest(now.Sub(e.startTime), now.Sub(e.push.adaptive.absenceStart), e.estimateBitrate(formats, track, now))
 }
 
 // applySubstitute changes to the planned rendition if that has a keyframe at
