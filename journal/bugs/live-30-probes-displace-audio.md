@@ -19,8 +19,19 @@ Sixteen simulated links feed one node through a queue of 200 ms that counts byte
 
 The second and third rows had a clock for each endpoint, and therefore other random draws. Ending a longer path at any loss also failed `TestFaults` on a capped, lossy and longer path. More headroom for audio that is being lost made every case worse, up to 4.7 s with a queue that ignores sizes.
 
-**Cost.** Reports have 4 more bytes while audio is late. Release 5237dcef ignores the flags, and sets none. While one link of a node has late audio, another that is shedding on a path that has really become longer regains no video.
+**Cost.** Reports have 4 more bytes while audio is late. Release 5237dcef ignores the flags, and sets none. While a link shares the late audio of another, and is shedding on a path that has really become longer, it regains no video.
 
-**Open.** With a queue of 50 ms and audio at 90%, the worst delay is 1.3 to 3.3 s, against about 6 s and lost parts before. The run on separate machines was not repeated.
+**Regression.** The links tester, a model, found that the first version told every outbound link of the node. A cap of 250 kbit/s on one site or remote region kept another site, whose path had become longer, without video for as long as the cap lasted. Outbound late audio now concerns only links to the same destination (a site of the node's region, or another region), or all links once two destinations have it. Without that second rule, a cap at the sender failed the test below with links to eight sites. The table gives the audio-only time of 8 viewers at the second site, in 40 s on a busy machine.
 
-**Tests.** `TestAudioThatBarelyFitsASharedCapStaysTimely`, now with both kinds of queue and links that share their sender or their receiver, and `TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo`.
+| Faults | Every link is told | By destination |
+|---|--:|--:|
+| A capped site; the other gains 120 ms during 4 s at 1 Mbit/s | 182 s | 5 to 32 s in 7 runs |
+| The same without the capped site | | 4 to 19 s in 6 runs |
+| The same with a capped remote region instead | 182 s | 4 s |
+| A site with 4 Mbit/s, 100 ms and 1% loss; the other is capped later | 154 s | 16 s |
+
+In the run with 32 s, video returned 6.5 s after the short cap, which misses P4. The cause was not found. The other runs by destination had no violation.
+
+**Open.** With a queue of 50 ms and audio at 90%, the worst delay is 1.3 to 3.3 s, against about 6 s and lost parts before. The run on separate machines was not repeated. Separate caps on two destinations still count as one at the sender.
+
+**Tests.** `TestAudioThatBarelyFitsASharedCapStaysTimely`, now with both kinds of queue and links that share their sender or their receiver, `TestLongerPathRegainsVideoWhileAnotherDestinationHasLateAudio` and `TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo`.

@@ -51,6 +51,7 @@ func startPeer(t *Transport, name string) *peer {
 		Name: name, RoundTrip: members.RoundTrip(t.self.Region, node.Region), FirstSession: t.sequence.Add(1) << 24,
 		OverheadBytes: countOverheadBytes(node.PeerAddress), MaxPacketBytes: t.proxy.getPacketLimit(node.Site == t.self.Site),
 		IgnoresCongestion: t.testing.IsDisabled(SafeguardRateControl), ClusterTime: t.clock.ToClusterTime, OnDrop: t.handleDrop, LateAudio: &t.lateAudio,
+		Destination: link.FindDestination(t.self, node),
 	})
 	if !p.isClosed {
 		t.goroutines.Go(p.run)

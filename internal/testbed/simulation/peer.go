@@ -50,6 +50,7 @@ func (n *node) addPeer(other *node) *peer {
 	p.link = link.New(n.scheduler.now, link.Config{
 		Name: other.Name, RoundTrip: w.scenario.Topology.RoundTrip(n.Site, other.Site), OverheadBytes: overheadBytes,
 		MaxPacketBytes: packetBytes, TrustsPacketLimit: true, ClusterTime: w.toClusterTime, OnDrop: n.reportDrop, LateAudio: &n.lateAudio,
+		Destination: link.FindDestination(n.Node, other.Node),
 	})
 	p.link.SetBatchInterval(batchInterval)
 	if site, found := w.scenario.Topology.FindSite(other.Site); found && other.Site != n.Site {

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // A link's audio is late once more than lateAudioBacklog of it has waited at the sender for lateAudioTime.
@@ -15,8 +18,41 @@ const lateAudioBacklog, lateAudioTime, lateAudioMemory = 100 * time.Millisecond,
 // A full queue that counts bytes drops bursts and large packets, and passes the small packets of a link that probes. That link
 // measures a flat delay without loss, as on a longer path, and would take the room of the audio. Only other links can tell it.
 type LateAudio struct {
-	// These are monotonic times.
-	outboundUntil, inboundUntil atomic.Int64
+	// inboundUntil, outboundUntil and otherOutboundUntil are monotonic times.
+	inboundUntil atomic.Int64
+
+	mutex sync.Mutex // guards the fields below
+	// destination is that of the latest outbound late audio, which is remembered until outboundUntil.
+	// otherOutboundUntil is the latest such time of any other destination.
+	destination                       Destination
+	outboundUntil, otherOutboundUntil time.Duration
+}
+
+// Destination groups the links of a node that can share a bottleneck at their remote end.
+type Destination struct{ region, site string }
+
+// FindDestination returns the site of peer if it is in the region of self, and otherwise its region.
+func FindDestination(self, peer cluster.Node) Destination {
+	if peer.Region != self.Region {
+		return Destination{region: peer.Region}
+	}
+	return Destination{site: peer.Site}
+}
+
+func (a *LateAudio) recordOutbound(now time.Duration, destination Destination) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if destination != a.destination {
+		a.destination, a.otherOutboundUntil = destination, a.outboundUntil
+	}
+	a.outboundUntil = now + lateAudioMemory
+}
+
+// affectsDestination reports late audio towards destination, or towards two destinations, which indicates a bottleneck at this node.
+func (a *LateAudio) affectsDestination(now time.Duration, destination Destination) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return now < a.otherOutboundUntil || destination == a.destination && now < a.outboundUntil
 }
 
 // The flags of a report that concern late audio.
@@ -33,7 +69,7 @@ func (l *Link) trackLateAudio(now time.Duration, backlogBytes int) {
 		c.audioTimelyAt = now
 	}
 	if c.hasLateAudio() {
-		l.config.LateAudio.outboundUntil.Store(int64(now + lateAudioMemory))
+		l.config.LateAudio.recordOutbound(now, l.config.Destination)
 	}
 }
 
@@ -49,7 +85,7 @@ func (c *connection) findLateAudioFlags(now time.Duration) (flags uint64) {
 	return flags
 }
 
-// sharesLateAudio reports late audio on any link from this node or to the peer.
+// sharesLateAudio reports late audio on a link that probably shares a bottleneck with this one.
 func (c *connection) sharesLateAudio(now time.Duration) bool {
-	return c.peerFlags&flagLateInbound != 0 || int64(now) < c.link.config.LateAudio.outboundUntil.Load()
+	return c.peerFlags&flagLateInbound != 0 || c.link.config.LateAudio.affectsDestination(now, c.link.config.Destination)
 }

@@ -37,6 +37,8 @@ type Config struct {
 	IgnoresCongestion bool
 	// LateAudio is shared by the links of this node. A link without one has its own.
 	LateAudio *LateAudio
+	// Destination selects the links whose late audio concerns this one.
+	Destination Destination
 	// ClusterTime converts a monotonic time.
 	ClusterTime func(time.Duration) time.Time
 	// OnDrop is called for each message that the link gives up on. It must not call the link, and is

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/control/cluster"
 )
 
 // addTightCapLinks starts sixteen links of unequal size and distance, with large packets. It returns the cap of which their audio takes 93%.
@@ -24,14 +26,19 @@ func (n *network) addTightCapLinks() (loads []*workload, mbps float64) {
 
 // The audio keeps the queue level, and the small links must not take that for a longer path and probe for video.
 func TestAudioThatBarelyFitsASharedCapStaysTimely(t *testing.T) {
-	for _, sharedNode := range []string{"receiver", "sender"} {
+	for _, sharedNode := range []string{"receiver", "sender", "sender-to-eight-sites"} {
 		for _, countsBytes := range []bool{false, true} {
 			for seed := range max(*seedCount, 2) {
 				t.Run(fmt.Sprintf("%s/%t/%d", sharedNode, countsBytes, seed), func(t *testing.T) {
 					t.Parallel()
 					n := newNetwork(t, seed)
-					map[string]*path{"receiver": &n.reverse, "sender": &n.forward}[sharedNode].lateAudio = &LateAudio{}
+					map[string]*path{"receiver": &n.reverse, "sender": &n.forward, "sender-to-eight-sites": &n.forward}[sharedNode].lateAudio = &LateAudio{}
 					loads, mbps := n.addTightCapLinks()
+					if sharedNode == "sender-to-eight-sites" {
+						for index, w := range loads {
+							w.sender.config.Destination = Destination{site: fmt.Sprint(index % 8)}
+						}
+					}
 					n.during(faultStart, faultEnd, conditions{mbps: mbps, countsBytes: countsBytes})
 					n.runUntil(faultEnd + recoveryTime)
 					assert.Zero(t, summarize(loads, Audio, 0, faultEnd).missingCount, "audio parts missing")
@@ -56,4 +63,29 @@ func TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo(t *testing.T) {
 	n.runUntil(faultEnd)
 	require.True(t, longer.sender.connection.sharesLateAudio(longer.sender.getTime()))
 	assert.Zero(t, longer.withheldAt, "the last time that video was withheld")
+}
+
+// The second link sheds video under a short cap of its own, during which its path becomes longer.
+func TestLongerPathRegainsVideoWhileAnotherDestinationHasLateAudio(t *testing.T) {
+	self := cluster.Node{Region: "east", Site: "east"}
+	for _, cappedPeer := range []cluster.Node{{Region: "east", Site: "nyc"}, {Region: "eu", Site: "eu"}} {
+		t.Run(cappedPeer.Site, func(t *testing.T) {
+			n := newNetwork(t, 0)
+			n.forward.lateAudio = &LateAudio{}
+			capped, longer := n.startWorkload(80*ms), n.startWorkload(80*ms)
+			capped.sender.config.Destination = FindDestination(self, cappedPeer)
+			longer.sender.config.Destination = FindDestination(self, cluster.Node{Region: "east", Site: "bos"})
+			capped.addChannels(10, ladder)
+			longer.addChannels(10, ladder)
+			capped.sender.path = &path{conditions: conditions{mbps: 5 * audioMbps}}
+			n.runUntil(faultStart)
+			n.forward.conditions = conditions{mbps: 30 * audioMbps, delay: 120 * ms}
+			n.runUntil(faultStart + 4*time.Second)
+			require.NotEqual(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff under the short cap")
+			n.forward.conditions = conditions{delay: 120 * ms}
+			n.runUntil(n.now + recoveryTime)
+			require.True(t, capped.sender.connection.hasLateAudio())
+			assert.Equal(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff after the short cap")
+		})
+	}
 }
