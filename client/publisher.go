@@ -151,8 +151,9 @@ type Publisher struct {
 	// isIdle is true until the first Start, which replaces the channel's host and therefore
 	// waits for isStartRequested. The first frame sets that, and so does a Finish that ends the show.
 	isIdle, isStartRequested bool
-	// session is zero until the first clock sample.
+	// session is the cluster time at sessionDelay after startTime. It is zero until clock is settled.
 	session        uint64
+	sessionDelay   time.Duration
 	finish         *publish.Finish
 	isFinishEchoed bool
 	// replacement is the refusal with which p stops once its backlog is empty, or nil.
@@ -272,6 +273,9 @@ func (p *Publisher) queueFrame(frame HostFrame, recordedConfig *TrackConfig, isR
 		return nil
 	} else if frame.Track == TrackAudio {
 		times.Duration = p.intake.audioDuration
+	}
+	if !p.isStartRequested {
+		p.moveSessionStart(times)
 	}
 	p.intake.estimator.AddFrame(timing.Frame[queuedFrame]{Times: times, Payload: queuedFrame{HostFrame: frame, config: config, isRecordOnly: isRecordOnly}})
 	p.backlog.heldBytes += len(frame.Data)

@@ -5,14 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// clockDriftBound is the assumed bound on the relative rate error of two clocks, as a divisor.
-	clockDriftBound = 2000
-	// One sample is enough if its error bound is at most maxFirstClockError, and its ping was sent within maxFirstPingDelay
-	// of the publisher's start. The frames that are written before the sample keep its error, and a starting node holds pings.
-	maxFirstClockError = 250 * time.Millisecond
-	maxFirstPingDelay  = time.Second
-)
+// clockDriftBound is the assumed bound on the relative rate error of two clocks, as a divisor.
+const clockDriftBound = 2000
 
 // clockEstimator maps the publisher's monotonic clock to cluster time. It keeps
 // the sample with the smallest error bound: half its round trip, plus the drift since.
@@ -20,7 +14,8 @@ type clockEstimator struct {
 	// start is the cluster time of the publisher's start.
 	start                 time.Time
 	errorBound, sampledAt time.Duration
-	// isSettled is false while the only samples may have waited in one outage. firstPongAt is when that ended.
+	// isSettled is false while the only samples may have waited in one outage, or at a starting node. firstPongAt
+	// is when that wait ended. The frames that are written before the estimate is settled keep its error.
 	isSettled   bool
 	firstPongAt time.Duration
 }
@@ -36,5 +31,5 @@ func (c *clockEstimator) addSample(sentAt, receivedAt time.Duration, clusterTime
 		c.start, c.errorBound, c.sampledAt = start, errorBound, receivedAt
 	}
 	c.firstPongAt = cmp.Or(c.firstPongAt, receivedAt)
-	c.isSettled = c.isSettled || errorBound <= maxFirstClockError && sentAt <= maxFirstPingDelay || sentAt >= c.firstPongAt
+	c.isSettled = c.isSettled || sentAt >= c.firstPongAt
 }

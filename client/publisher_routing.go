@@ -303,7 +303,7 @@ func (p *Publisher) handlePong(link *nodeLink, pong publish.Pong, now time.Time)
 		link.minRoundTrip = link.window.adjust(sentAt, link.roundTrip, link.minRoundTrip)
 	}
 	if p.session == 0 && p.clock.isSettled {
-		p.session = uint64(p.clock.start.UnixMicro())
+		p.session = p.estimateSession()
 		p.selectOrigin()
 	} else if p.session == 0 && link.awaitingSince.IsZero() {
 		p.sendPing(link, now)

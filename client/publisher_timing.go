@@ -69,11 +69,27 @@ func (p *Publisher) applyConfig(track Track, config *TrackConfig) {
 	}
 }
 
-// stampFrame fixes the times of frame. The session starts at the first estimate of the publisher's
-// start in cluster time, so frames that are written before that estimate need no correction.
+// moveSessionStart moves the session to the capture of its first frame, so that it is newer than the hosts that have started while p was idle.
+func (p *Publisher) moveSessionStart(first timing.Times) {
+	if p.sessionDelay = first.ArrivedAt; first.HasCaptureTime {
+		p.sessionDelay = min(max(first.CapturedAt, 0), first.ArrivedAt)
+	}
+	if p.session != 0 {
+		p.session = p.estimateSession()
+	}
+}
+
+func (p *Publisher) estimateSession() uint64 {
+	return uint64(p.clock.start.Add(p.sessionDelay).UnixMicro())
+}
+
+// stampFrame fixes the times of frame. The session is the first estimate of its start in
+// cluster time, so frames that are written before that estimate need no correction.
 func (p *Publisher) stampFrame(frame timing.Frame[queuedFrame]) (queued queuedFrame, isSurplus bool) {
 	captureTime := min(frame.CapturedAt, time.Since(p.startTime))
-	if p.session != 0 {
+	if p.session == 0 {
+		captureTime -= p.sessionDelay
+	} else {
 		captureTime += p.clock.start.Sub(time.UnixMicro(int64(p.session)))
 	}
 	header, isSurplus := p.intake.sequencer.Stamp(publish.Frame{

@@ -24,7 +24,7 @@ const (
 
 var scheduledTracks = []Track{TrackAudio, VideoTrack(0)}
 
-// sentHeader is a frame as the origin receives it at sentAt.
+// sentHeader is a frame as the origin receives it at sentAt. That and its capture time count from the publisher's start.
 type sentHeader struct {
 	publish.Frame
 	sentAt time.Duration
@@ -42,6 +42,7 @@ func runWriteSchedule(t *testing.T, getDelay func(track Track, decodeTime time.D
 			reader := publish.NewReader(bytes.NewReader(lanes.takeControlLane(&publisher.backlog, nil)))
 			for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 				if frame, isFrame := message.(publish.Frame); isFrame {
+					frame.CaptureOffset += publisher.sessionDelay
 					sent[frame.Track] = append(sent[frame.Track], sentHeader{frame, time.Since(publisher.startTime)})
 				}
 			}

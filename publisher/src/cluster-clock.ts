@@ -2,16 +2,12 @@
 
 /** The assumed bound on the relative rate error of two clocks, as a divisor. */
 const CLOCK_DRIFT_BOUND = 2000;
-/** The error bound in ms up to which one sample is enough. */
-const MAX_FIRST_CLOCK_ERROR = 250;
-/** The latest send time in ms of such a sample. Earlier frames keep its error, and a starting node holds pings. */
-const MAX_FIRST_PING_DELAY = 1000;
 
 /** Maps the publisher's clock to cluster time, by the sample with the smallest error bound. */
 export class ClusterClock {
   /** The cluster time of the publisher's start in µs, or 0. */
   start = 0;
-  /** False while the only samples may have waited in one outage, which ended at firstPongAt. */
+  /** False while the only samples may have waited in one outage, or at a starting node, until firstPongAt. */
   isSettled = false;
   private firstPongAt = 0;
   private errorBound = 0;
@@ -27,6 +23,6 @@ export class ClusterClock {
       [this.start, this.errorBound, this.sampledAt] = [start, errorBound, receivedAt];
     }
     this.firstPongAt ||= receivedAt;
-    this.isSettled ||= (errorBound <= MAX_FIRST_CLOCK_ERROR && sentAt <= MAX_FIRST_PING_DELAY) || sentAt >= this.firstPongAt;
+    this.isSettled ||= sentAt >= this.firstPongAt;
   }
 }

@@ -133,9 +133,7 @@ export class FramePublisher {
     if (!Number.isSafeInteger(decodeTime) || !Number.isFinite(captureTime)) {
       throw new RangeError(`decodeTime ${decodeTime} must be an integer, and captureTime ${captureTime} a finite number`);
     }
-    // The session is the first estimate of the start, so earlier frames need no correction.
-    const { session, clock } = this.router;
-    const captureOffset = Math.round(1000 * (captureTime - this.startTime)) + (session && clock.start - session) - decodeTime;
+    const captureOffset = this.router.convertCaptureTime(captureTime - this.startTime) - decodeTime;
     if (Math.abs(captureOffset - (this.captureOffset ?? captureOffset)) > MAX_CONTINUOUS_STEP) this.discontinuity++;
     this.captureOffset = captureOffset;
     const fields = { track, keyframe, decodeTime, compositionOffset: 0, captureOffset, discontinuity: this.discontinuity };

@@ -45,8 +45,9 @@ export class Router implements LinkOwner {
   /** The link to the origin. */
   active: Link | undefined;
   readonly clock = new ClusterClock();
-  /** The cluster time of the start in µs. It is 0 until the first clock sample. */
+  /** The cluster time at sessionDelay after the publisher's start, both in µs. It is 0 until the clock is settled. */
   session = 0;
+  private sessionDelay = 0;
   /** The origin's latest advice in bit/s, or 0. */
   targetBitrate = 0;
   /** Describes the latest failed connection. */
@@ -105,6 +106,19 @@ export class Router implements LinkOwner {
       }
     }
     for (const link of this.links) link.maintainConnection(now, !this.active || isOriginMissing);
+  }
+
+  /**
+   * Converts a frame's capture time from ms since the publisher's start to µs since the session's. The first frame
+   * starts the session, which is then newer than the hosts that have started while the publisher was idle.
+   */
+  convertCaptureTime(capturedAt: number): number {
+    if (!this.isStartRequested) {
+      this.sessionDelay = Math.round(1000 * Math.min(Math.max(capturedAt, 0), this.getTime()));
+      this.session &&= this.clock.start + this.sessionDelay;
+    }
+    // The session is the first estimate of its start, so earlier frames need no correction.
+    return Math.round(1000 * capturedAt) - (this.session === 0 ? this.sessionDelay : this.session - this.clock.start);
   }
 
   /** Marks that the session has something to send. */
@@ -266,7 +280,7 @@ export class Router implements LinkOwner {
     if (link === this.active || !this.active) this.clock.addSample(sentAt, now, clusterTime);
     if (link === this.active) state.minRoundTrip = state.window.adjust(sentAt, state.roundTrip, state.minRoundTrip);
     if (this.session === 0 && this.clock.isSettled) {
-      this.session = this.clock.start;
+      this.session = this.clock.start + this.sessionDelay;
       this.selectOrigin(now);
     } else if (this.session === 0 && state.awaitingSince === undefined) {
       link.sendPing(now, false);

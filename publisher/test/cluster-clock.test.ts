@@ -13,3 +13,11 @@ test("the session of a host with a backlog ignores a held ping", () => {
     assert.deepEqual([clock.start, clock.isSettled], [start, true], `the ping was held for ${holdDuration} ms`);
   }
 });
+
+test("the session of a host that connects at once ignores a held ping", () => {
+  const clock = new ClusterClock();
+  clock.addSample(100, 500, 1_490_000);
+  assert.equal(clock.isSettled, false);
+  clock.addSample(500, 520, 1_510_000);
+  assert.deepEqual([clock.start, clock.isSettled], [1_000_000, true]);
+});

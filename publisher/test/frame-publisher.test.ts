@@ -66,6 +66,20 @@ test("a publisher replaces no host before its first frame", async (context) => {
   await finish();
 });
 
+for (const isReachable of [false, true]) {
+  test(`the session starts with the first frame if the nodes are ${isReachable ? "reachable" : "unreachable"}`, async (context) => {
+    const { cluster, run, finish } = await startShow(context);
+    if (!isReachable) cluster.silentUrls.add("ws://a");
+    await cluster.advance(2000);
+    const expected = cluster.clockOffset + 1000 * performance.now();
+    await run(200);
+    cluster.silentUrls.delete("ws://a");
+    await run(2000);
+    assert.deepEqual([[...cluster.sessions], [...cluster.discontinuities]], [[expected], [0]]);
+    await finish();
+  });
+}
+
 for (const endShow of [false, true]) {
   test(`finish(${endShow}) without a frame ${endShow ? "ends the show" : "replaces no host"}`, async (context) => {
     const { cluster, publisher } = await startShow(context);
