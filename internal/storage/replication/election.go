@@ -158,13 +158,26 @@ func (s *stream) updateCampaign() {
 	})
 }
 
-// selectCampaignEpoch skips a round of epochs if a legacy replica could otherwise succeed an upgraded origin. The higher epoch wins.
+// selectCampaignEpoch ranks this replica among concurrent candidates, of which the higher epoch wins. It skips a round of
+// epochs unless the replica may be behind a cap, and another if a legacy replica could otherwise succeed an upgraded origin.
 func (s *stream) selectCampaignEpoch() uint64 {
 	epoch, previousOrigin := s.config.getNextEpoch(s.promised, s.machine.self), s.findPeer(s.config.getOwner(s.promised))
+	if s.promised != 0 && !s.mayBeCapped(previousOrigin) {
+		epoch = s.config.getNextEpoch(epoch, s.machine.self)
+	}
 	if previousOrigin != nil && !previousOrigin.isLegacy.Load() && slices.ContainsFunc(s.peers, func(other *peer) bool { return other.isLegacy.Load() }) {
 		return s.config.getNextEpoch(epoch, s.machine.self)
 	}
 	return epoch
+}
+
+// mayBeCapped reports that the link from previousOrigin has lately shed live video, or without such a peer, that all of this node's links do.
+// Hosts' connections follow no link's budget, so those to an origin behind a cap would fill its queue and delay the audio of every channel.
+func (s *stream) mayBeCapped(previousOrigin *peer) bool {
+	if previousOrigin != nil {
+		return s.machine.now < previousOrigin.inboundCongestedUntil
+	}
+	return !slices.ContainsFunc(s.peers, func(other *peer) bool { return !other.Congested && !other.Silent })
 }
 
 // getQuorumRoundTrip returns the round trip to the nearest peer that is not silent, or 0.

@@ -171,6 +171,7 @@ var scratchMessages = sync.Pool{New: func() any { return &Message{} }}
 func DescribeLink(status *link.Status) PeerState {
 	return PeerState{
 		Silent: status.Silent, Congested: status.Congested, AudioOnly: status.Cutoff < link.NewPriority(link.Video, 1, 0),
-		RoundTrip: status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag, Starvation: status.PeerStarvation, TransferAge: status.BulkTransferAge,
+		InboundCongested: status.PeerCutoff < link.NewPriority(link.Video, link.RanksPerBand, 0),
+		RoundTrip:        status.RTT, MinRoundTrip: status.MinRTT, Lag: status.PeerLag, Starvation: status.PeerStarvation, TransferAge: status.BulkTransferAge,
 	}
 }

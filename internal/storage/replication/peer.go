@@ -16,6 +16,8 @@ const (
 	transferWindow = 512
 	// staleMessagePeriod is how long after a peer's return its messages may be from before its silence.
 	staleMessagePeriod = 100 * time.Millisecond
+	// congestionMemory outlasts the connection that has reported congestion, and a probe that briefly admits all video.
+	congestionMemory = 3 * time.Second
 )
 
 // PeerState is what this node observes of a peer and of the link to it. No slot's content depends on it.
@@ -28,6 +30,8 @@ type PeerState struct {
 	Draining bool
 	// Congested reports that the link sheds live video, and AudioOnly that this includes lowest renditions.
 	Congested, AudioOnly bool
+	// InboundCongested is Congested for the link from the peer, by its last report.
+	InboundCongested bool
 	// RoundTrip includes queues and MinRoundTrip does not. NominalRoundTrip is the configured one.
 	RoundTrip, MinRoundTrip, NominalRoundTrip time.Duration
 	// Lag is how late the peer's event loop runs.
@@ -46,6 +50,8 @@ type peer struct {
 	staleUntil time.Duration
 	// impairedAt is when isImpaired last held, and keptUpAt when Lag was last at most overloadLag.
 	impairedAt, keptUpAt time.Duration
+	// inboundCongestedUntil is congestionMemory after InboundCongested last held.
+	inboundCongestedUntil time.Duration
 	// transferRate is the peer's last reported Machine.GetTransferRate, or 0 if it reports none.
 	transferRate atomic.Uint64
 	// transferCredit is the number of background parts that it may be sent or asked for in this tick.
@@ -151,6 +157,9 @@ func (m *Machine) SetPeer(name string, state PeerState) {
 	target.clock.update(m.now, &state)
 	if target.PeerState = state; target.isImpaired() {
 		target.impairedAt = m.now
+	}
+	if state.InboundCongested {
+		target.inboundCongestedUntil = m.now + congestionMemory
 	}
 	if state.Lag <= overloadLag || state.Silent {
 		target.keptUpAt = m.now

@@ -171,7 +171,7 @@ func (n *simulatedNode) tick(isPartDue bool) {
 		isLost := isRemoved || n.hasLongOutages && n.now > n.heardAt[other.name]+simulatedLossDelay || n.hasNoSpares && isSilent
 		n.machine.SetPeer(other.name, PeerState{
 			Silent: isSilent, Lost: isLost, Removed: isRemoved, Draining: other.isDraining,
-			Congested: isCapped, AudioOnly: isCapped, Lag: other.state.Lag,
+			Congested: isCapped, AudioOnly: isCapped, InboundCongested: other.isRunning() && n.now < link.cappedUntil, Lag: other.state.Lag,
 			TransferAge: max(link.bulk.getAge(n.now), n.links[other.name].bulk.getAge(n.now)),
 			RoundTrip:   simulatedRoundTrip, MinRoundTrip: simulatedRoundTrip, NominalRoundTrip: simulatedRoundTrip,
 		})
