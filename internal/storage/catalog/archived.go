@@ -117,6 +117,7 @@ func (s *Show) clone() *Show {
 	timeline.Periods, timeline.Segments, timeline.Skips, timeline.Tail = slices.Clone(timeline.Periods), slices.Clone(timeline.Segments), slices.Clone(timeline.Skips), slices.Clone(timeline.Tail)
 	timeline.Limits, timeline.Formats, timeline.AudioConfigs = maps.Clone(timeline.Limits), maps.Clone(timeline.Formats), maps.Clone(timeline.AudioConfigs)
 	timeline.LastPictures, timeline.Holes, timeline.OpenPauses = maps.Clone(timeline.LastPictures), maps.Clone(timeline.Holes), slices.Clone(timeline.OpenPauses)
+	timeline.NamedRanges = slices.Clone(timeline.NamedRanges)
 	for index := range timeline.Segments {
 		segment := &timeline.Segments[index]
 		segment.Sources, segment.ReplacedEvents = slices.Clone(segment.Sources), slices.Clone(segment.ReplacedEvents)

@@ -28,7 +28,7 @@ const (
 	firstPosition = closeDelay
 	firstNumber   = 100
 	// From rule version 1 on, a segment starts at a change of the video format, events move no frame, an earlier start revises every segment, and a show after an outage starts at a keyframe.
-	// From version 2 on, overlapping hosts play one after the other, a replaced host that was never live is in the show of its successor, and a pause keeps the decoder's references.
+	// From version 2 on, overlapping hosts play one after the other, a replaced host that was never live is in the show of its successor, a pause keeps the decoder's references, and a loss at a segment's boundary is a gap.
 	currentRuleVersion = 2
 	// defaultFrameDuration is that of a frame without a neighbour.
 	defaultFrameDuration = time.Second / 30
@@ -64,6 +64,8 @@ type Timeline struct {
 	Holes map[media.Track]LastPicture `json:"holes,omitempty"`
 	// OpenPauses has those that end in the open segment, which a cut can still divide.
 	OpenPauses []Pause `json:"open_pauses,omitempty"`
+	// NamedRanges is in the order of compareRanges.
+	NamedRanges []NamedRange `json:"named_ranges,omitempty"`
 
 	// Session, Generation, LastEntryTime, HasEndEntry and IsHeld are from the last entry of the show itself.
 	Session       uint64    `json:"session"`
@@ -363,8 +365,10 @@ func (t *Timeline) addRun(run *recording.Run, isLatest bool) {
 		segment.Tracks = segment.Tracks.With(run.Track)
 		segment.Revision++
 	}
-	if t.RuleVersion >= 2 && run.Track.IsVideo() {
-		t.addPictures(run, first, last)
+	if t.RuleVersion >= 2 {
+		if t.addNamedRange(run, first, last); run.Track.IsVideo() {
+			t.addPictures(run, first, last)
+		}
 	}
 	if last >= t.getOpenSegment().Start {
 		if count := len(t.Tail); count > 0 && t.Tail[count-1].Index == entry.Index {
@@ -428,6 +432,7 @@ func (t *Timeline) cut(position time.Duration, index uint64) {
 		next.addSource(entry.Index)
 	}
 	t.Segments = append(t.Segments, next)
+	t.compactNamedRanges()
 }
 
 // extendBackTo moves the start of the timeline back to position, unless earlier segments have expired.
@@ -526,6 +531,8 @@ type SegmentPlan struct {
 	PausedTracks media.TrackSet
 	// EarlierPauses has those of the previous segment.
 	EarlierPauses []Pause
+	// Losses is by track.
+	Losses [media.TrackCount]BoundaryLosses
 	// Entries has those of Segment.FirstIndex.
 	Entries      []Span
 	Periods      Periods
@@ -540,6 +547,7 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 		Segment: *timeline.FindSegment(number), Number: number, End: timeline.getSegmentEnd(number - timeline.FirstNumber),
 		Origin: timeline.GetPresentation(0).Start, Presentation: timeline.GetPresentation(number - timeline.FirstNumber),
 		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
+		Losses: timeline.findBoundaryLosses(timeline.NamedRanges, number-timeline.FirstNumber),
 	}
 	for earlier := number; earlier >= timeline.FirstNumber; earlier-- {
 		if segment := timeline.FindSegment(earlier); timeline.hasOwnFrames(earlier) {

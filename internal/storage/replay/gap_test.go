@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/storage/recording"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
+	"github.com/sobel-market/livedge/internal/testbed/property"
 )
 
 // listArchivedGaps builds every rendition of the latest show, as the uploader does, and returns the gaps of each track.
@@ -67,13 +68,58 @@ func TestPicturesThatNoEntryNamesAreAGap(t *testing.T) {
 }
 
 func TestPicturesThatNoEntryNamesAtTheEndOfASegmentAreAGap(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-47", func(t *testing.T) {
-		log := newScriptedLog(t)
+	log := newScriptedLog(t)
+	log.startSession(showStart)
+	log.saveEntries(4*entriesPerSecond - 2)
+	log.skipEntries(2)
+	log.saveEntries(3 * entriesPerSecond)
+	log.saveHold(1, true)
+	require.Len(t, log.listArchivedGaps(t)[media.TrackVideo0], 1)
+}
+
+// The scripted log builds a segment again only if its revision has risen.
+func TestGapsCoverEachLossAndNoPictureAfterLateFrames(t *testing.T) {
+	property.Check(t, func(r *rapid.T) {
+		log := newScriptedLog(r)
 		log.startSession(showStart)
-		log.saveEntries(4*entriesPerSecond - 2)
-		log.skipEntries(2)
-		log.saveEntries(3 * entriesPerSecond)
+		log.saveEntries(rapid.IntRange(1, 25).Draw(r, "entryCount"))
+		var saves []func()
+		for range rapid.IntRange(1, 4).Draw(r, "outageCount") {
+			saves = append(saves, log.deferEntries(rapid.IntRange(1, rapid.SampledFrom([]int{4, 70}).Draw(r, "maxLateCount")).Draw(r, "lateCount"))...)
+			log.saveEntries(rapid.IntRange(1, 25).Draw(r, "entryCount"))
+		}
+		log.saveEntries(2 * entriesPerSecond)
+		lostCount := rapid.IntRange(0, len(saves)).Draw(r, "lostCount")
+		for _, save := range rapid.Permutation(saves).Draw(r, "saves")[lostCount:] {
+			save()
+			log.buildChangedSegments()
+		}
 		log.saveHold(1, true)
-		require.Len(t, log.listArchivedGaps(t)[media.TrackVideo0], 1)
+		show := log.shows.GetLatest()
+		listing := Listing{Show: show, SegmentCount: len(show.Timeline.Segments)}
+		gaps := listing.ListGaps()
+		pictures, _ := log.readReplay(show)
+		for index := 1; index < len(pictures); index++ {
+			require.Greater(r, pictures[index].offset-pictures[index-1].offset, time.Millisecond, "the time before the picture at %s", pictures[index].offset)
+		}
+		pictures = listHostPictures(pictures)
+		log.requireTrueGaps(show, pictures)
+		if lostCount == 0 {
+			// The last entry has no frames, and can have a bid.
+			require.False(r, slices.ContainsFunc(gaps, func(gap recording.Gap) bool { return gap.To.Before(log.end) }), "gaps %v", gaps)
+			require.Len(r, pictures, log.pictureCount)
+		}
+		log.listArchivedGaps(t)
+		require.Equal(r, listing.ListGaps(), gaps, "the gaps after every segment was built again")
+		for index := 1; index < len(pictures); index++ {
+			from, to := pictures[index-1].captureTime, pictures[index].captureTime
+			unlisted := to.Sub(from)
+			for _, gap := range gaps {
+				if gap.Track == media.TrackVideo0 {
+					unlisted -= max(min(gap.To.Sub(from), to.Sub(from))-max(gap.From.Sub(from), 0), 0)
+				}
+			}
+			require.Less(r, unlisted, timingTolerance, "the unlisted time from %s to %s, with the gaps %v", from, to, gaps)
+		}
 	})
 }

@@ -169,12 +169,24 @@ func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 	return slices.CompactFunc(merged, func(a, b sample) bool { return compare(a, b) == 0 }), nil
 }
 
-func followsLoss(frames []sample, index int) bool {
-	return index > 0 && frames[index].period == frames[index-1].period && frames[index].Number != frames[index-1].Number+1
+// findLoss returns the loss before frames[index], or after the last frame if index is len(frames).
+func (l *trackLayout) findLoss(frames []sample, index int) catalog.Loss {
+	switch {
+	case len(frames) == 0:
+	case index == 0 && frames[0].Keyframe && frames[0].position < l.plan.Presentation.Start+defaultFrameInterval:
+		// Such a loss is wholly in the previous segment.
+	case index == 0:
+		return l.plan.Losses[l.track].Start
+	case index == len(frames):
+		return l.plan.Losses[l.track].End
+	case frames[index].period == frames[index-1].period && frames[index].Number != frames[index-1].Number+1:
+		return catalog.ShortLoss
+	}
+	return catalog.NoLoss
 }
 
 // findCause returns why the positions from start until end have no frame.
-func (l *trackLayout) findCause(start, end time.Duration, hasLoss bool) string {
+func (l *trackLayout) findCause(start, end time.Duration, loss catalog.Loss) string {
 	for _, empty := range l.emptyRanges {
 		if empty.last >= start && empty.first < end {
 			return empty.cause
@@ -182,7 +194,7 @@ func (l *trackLayout) findCause(start, end time.Duration, hasLoss bool) string {
 	}
 	if l.hasLostEntries {
 		return CauseExpired
-	} else if hasLoss {
+	} else if loss == catalog.ShortLoss {
 		return recording.CauseNotSaved
 	}
 	return CauseNoMedia
@@ -205,14 +217,15 @@ func (l *trackLayout) addGap(start, end time.Duration, cause string) {
 	}
 }
 
-// layOutVideo leaves out the pictures that depend on a lost one. It takes those at the start of the segment to continue the one before.
+// layOutVideo leaves out the pictures that depend on a lost one. Unless they follow a loss, it takes those at the start of the segment to continue the one before.
 func (l *trackLayout) layOutVideo(frames []sample) {
 	// end follows the last picture, which may stay until stillEnd. lossCause is set while pictures cannot be decoded.
 	end, stillEnd, lossCause := l.plan.Presentation.Start, l.plan.Presentation.Start+minStillDuration, ""
 	// presentationEnd is later than end after B-frames.
 	presentationEnd := end
 	for index, frame := range frames {
-		if cause := l.findCause(end-defaultFrameInterval, frame.position, followsLoss(frames, index)); lossCause == "" && (followsLoss(frames, index) || index == 0 && cause == recording.CauseNotSaved) {
+		loss := l.findLoss(frames, index)
+		if cause := l.findCause(end-defaultFrameInterval, frame.position, loss); lossCause == "" && (loss != catalog.NoLoss || index == 0 && cause == recording.CauseNotSaved) {
 			lossCause = cause
 		}
 		if lossCause != "" && !frame.Keyframe {
@@ -220,7 +233,7 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 		}
 		if lossCause != "" || frame.position > stillEnd {
 			// A slate would make the pictures that depend on the last one undecodable.
-			if l.addGap(end, frame.position, cmp.Or(lossCause, l.findCause(end, frame.position, false))); frame.Keyframe {
+			if l.addGap(end, frame.position, cmp.Or(lossCause, l.findCause(end, frame.position, catalog.NoLoss))); frame.Keyframe {
 				l.appendSlate(presentationEnd, frame.position)
 			} else if index == 0 {
 				l.appendBlanks(l.plan.EarlierPauses, presentationEnd, frame.position)
@@ -233,7 +246,9 @@ func (l *trackLayout) layOutVideo(frames []sample) {
 		presentationEnd = max(presentationEnd, frame.position+max(frame.CompositionOffset, 0)+defaultFrameInterval)
 		l.samples, end, stillEnd, lossCause = append(l.samples, frame), frame.position+defaultFrameInterval, frame.position+stillDuration, ""
 	}
-	if cause := cmp.Or(lossCause, l.findCause(end, l.plan.Presentation.End, false)); cause != CauseNoMedia && !l.hasLostEntries || l.plan.Presentation.End > stillEnd || len(l.samples) == 0 {
+	loss := l.findLoss(frames, len(frames))
+	cause := cmp.Or(lossCause, l.findCause(end, l.plan.Presentation.End, loss))
+	if (cause != CauseNoMedia || lossCause != "") && !l.hasLostEntries || loss != catalog.NoLoss || l.plan.Presentation.End > stillEnd || len(l.samples) == 0 {
 		l.addGap(end, l.plan.Presentation.End, cause)
 		if !l.appendBlanks(l.plan.Pauses, presentationEnd, l.plan.Presentation.End) {
 			l.appendSlate(presentationEnd, l.plan.Presentation.End)
@@ -259,11 +274,11 @@ func (l *trackLayout) appendSlate(start, end time.Duration) {
 func (l *trackLayout) layOutAudio(frames []sample) {
 	format := newAudioFormat(l.plan.AudioConfigs[l.plan.AudioVersion])
 	end := l.plan.Presentation.Start
-	fillUntil := func(limit time.Duration, hasLoss bool) {
-		if limit-end < minAudioGap && !hasLoss && (len(l.samples) > 0 || len(frames) > 0) {
+	fillUntil := func(limit time.Duration, loss catalog.Loss) {
+		if limit-end < minAudioGap && loss == catalog.NoLoss && (len(l.samples) > 0 || len(frames) > 0) {
 			return
 		}
-		l.addGap(end, limit, l.findCause(end, limit, hasLoss))
+		l.addGap(end, limit, l.findCause(end, limit, loss))
 		silence := bitstream.AddADTSHeader(format.config, filler.SilentFrame(media.TrackConfig{Data: format.config}))
 		for ; end+format.frameDuration/2 < limit; end += format.frameDuration {
 			l.samples = append(l.samples, sample{SourceFrame: media.SourceFrame{Data: silence}, position: end, duration: format.frameDuration})
@@ -280,11 +295,15 @@ func (l *trackLayout) layOutAudio(frames []sample) {
 		} else if !slices.Equal(frame.config, format.config) {
 			format = newAudioFormat(frame.config)
 		}
-		fillUntil(frame.position, followsLoss(frames, index))
+		fillUntil(frame.position, l.findLoss(frames, index))
 		frame.duration = format.frameDuration
 		l.samples, end = append(l.samples, frame), frame.position+format.frameDuration
 	}
-	fillUntil(l.plan.Presentation.End, slices.ContainsFunc(l.emptyRanges, func(empty emptyRange) bool { return empty.last >= end }))
+	loss := l.findLoss(frames, len(frames))
+	if slices.ContainsFunc(l.emptyRanges, func(empty emptyRange) bool { return empty.last >= end }) {
+		loss = catalog.ShortLoss
+	}
+	fillUntil(l.plan.Presentation.End, loss)
 }
 
 type audioFormat struct {
