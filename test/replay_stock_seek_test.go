@@ -54,11 +54,9 @@ func TestStockPlayerSeeksIntoAPauseThatEndsWithoutAKeyframe(t *testing.T) {
 }
 
 func TestReplayDecodesInterlacedPicturesAfterALongPause(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
-		clip := encodeClipWithAPause(t, "interlaced=1:scenecut=0")
-		_, show := openEndedShow(t, clip)
-		expected, _ := decodeFrames(t, clip)
-		decoded, _ := decodeFrames(t, show.ReplayURL)
-		require.Len(t, slices.DeleteFunc(decoded, func(checksum string) bool { return !slices.Contains(expected, checksum) }), len(expected))
-	})
+	clip := encodeClipWithAPause(t, "interlaced=1:scenecut=0")
+	_, show := openEndedShow(t, clip)
+	expected, _ := decodeFrames(t, clip)
+	decoded, _ := decodeFrames(t, show.ReplayURL)
+	require.Len(t, slices.DeleteFunc(decoded, func(checksum string) bool { return !slices.Contains(expected, checksum) }), len(expected))
 }

@@ -52,9 +52,15 @@ The catalog marks the segments that a pause covers once the next picture is know
 
 A decoder that starts at a blank picture outputs none, and with B-frames Chromium then failed on the host's next pictures. The watch page answers that error by a slate until the host's next keyframe.
 
-**Cost.** A byte for each macroblock, five times a second of such a pause, and those segments are built twice. In other players, a seek into the pause has no picture or fails at once, where it formerly failed at the pause's end. Interlaced video and pauses of over 6 minutes keep the slate.
+**Cost.** A byte for each macroblock, five times a second of such a pause, and those segments are built twice. In other players, a seek into the pause has no picture or fails at once, where it formerly failed at the pause's end.
 
 **Tests.** `TestPicturesAfterALongPauseFollowNoSlate` was the expected failure. It now draws pauses and late frames, and takes only an IDR picture for a reset. `TestReplayDecodesThePicturesAfterALongPause` uses x264, ffmpeg and Chromium.
+
+**Interlaced video** at first kept the slate, because the blank picture was derived from a repeat. It is now encoded directly, as a frame picture. Live repeats are unchanged. Tests: `TestReplayDecodesInterlacedPicturesAfterALongPause`, which was the expected failure, and `TestBlankPicturesLeaveInterlacedPicturesIntactAndInOrder`. x264 encodes no field pictures, so their slice headers are parsed by the standard and were not tried.
+
+**A checker that predates the blank pictures.** The record tester's checker takes any filler for a reset of the decoder, and still reports the first picture after such a pause. ffmpeg decoded all 1,818 pictures of its six replays with `-err_detect explode` and no message. A copy of the checker that accepts only filler without a reference picture found no violation in that case, nor in a soak of 120 s. Only segments without video would satisfy the original, and those stall hls.js.
+
+**Open: a pause of over 6 minutes.** The pictures after it decode only if no segment of the pause has a slate. Its first segments are final, and cached as such, before the next picture shows whether it is a keyframe. So either final files change, or every long pause gets blank pictures. That makes seeks fail in other players in the usual case, where the host returns with a keyframe. Neither was built. Expected failure: `TestPicturesAfterAPauseBeyondTheBacklogReachFollowNoSlate`.
 
 ## Open: keyframes over 12 s apart
 

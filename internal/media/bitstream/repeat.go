@@ -16,9 +16,12 @@ const (
 	maxMacroblockCount = 139264
 )
 
-// CanRepeat reports whether a PictureHistory supports sps.
-func CanRepeat(sps *h264.SPS) bool {
-	return sps.FrameMbsOnlyFlag && !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12 &&
+// CanRepeat reports whether EncodeRepeat supports sps.
+func CanRepeat(sps *h264.SPS) bool { return sps.FrameMbsOnlyFlag && canFollow(sps) }
+
+// canFollow reports whether a PictureHistory supports sps.
+func canFollow(sps *h264.SPS) bool {
+	return !sps.SeparateColourPlaneFlag && sps.PicOrderCntType != 1 && max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) <= 12 &&
 		max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxMacroblockCount && countMacroblocks(sps) <= maxMacroblockCount
 }
 
@@ -53,12 +56,15 @@ func (h *PictureHistory) AddPicture(accessUnit []byte, sps *h264.SPS, decodeTime
 
 func parsePicture(accessUnit []byte, sps *h264.SPS) (parsed picture, isIDR, isValid bool) {
 	for unit := range NALUnits(accessUnit) {
-		if !HasSliceHeader(unit) || !CanRepeat(sps) {
+		if !HasSliceHeader(unit) || !canFollow(sps) {
 			continue
 		}
 		reader := newHeaderReader(unit)
 		header := reader.readSliceHeader()
 		parsed.frameNumber = reader.readBits(sps.Log2MaxFrameNumMinus4 + 4)
+		if !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1 { // field_pic_flag
+			reader.readBits(1) // bottom_field_flag
+		}
 		if isIDR = GetUnitType(unit) == h264.NALUTypeIDR; isIDR {
 			reader.readGolomb("idr_pic_id", 1<<16-1)
 		}
@@ -82,7 +88,9 @@ func IsRepeatSlice(unit []byte) bool {
 }
 
 // HasReference reports whether EncodeRepeat has a picture to copy.
-func (h *PictureHistory) HasReference() bool {
+func (h *PictureHistory) HasReference() bool { return h.containsReference() && CanRepeat(h.sps) }
+
+func (h *PictureHistory) containsReference() bool {
 	return slices.ContainsFunc(h.pictures, func(candidate picture) bool { return candidate.isReference })
 }
 
@@ -149,13 +157,30 @@ func (h *PictureHistory) EncodeRepeat() []byte {
 // EncodeBlank returns a grey picture that takes the place of repeat, a result of EncodeRepeat. It has about a byte for each macroblock.
 func EncodeBlank(repeat []byte, sps *h264.SPS) []byte {
 	order, _, _ := parsePicture(repeat, sps)
-	slice := startRepeat(SliceI, order.frameNumber, order.orderCount, sps)
+	return encodeBlank(order.frameNumber, order.orderCount, sps)
+}
+
+// EncodeBlank returns the grey picture to present directly after the picture on screen, or nil without a reference picture. It supports interlaced video.
+func (h *PictureHistory) EncodeBlank() []byte {
+	if !h.containsReference() {
+		return nil
+	}
+	shown := h.findShown()
+	latest, _ := h.selectReference(shown)
+	return encodeBlank(latest.frameNumber+1, shown.orderCount+1, h.sps)
+}
+
+func encodeBlank(frameNumber, orderCount uint64, sps *h264.SPS) []byte {
+	slice := startRepeat(SliceI, frameNumber, orderCount, sps)
 	slice.writeGolomb(0, 1) // slice_qp_delta, deblocking off
 	// I_16x16 with DC prediction is followed by one bit for each of these: the chroma prediction
 	// mode of 4:2:0 and 4:2:2, mb_qp_delta, and the empty DC block of luma, or of each plane in 4:4:4.
 	const intraDC = 3
 	bitCount := [...]int{2, 3, 3, 4}[sps.ChromaFormatIdc&3]
-	for range countMacroblocks(sps) {
+	for address := range countMacroblocks(sps) {
+		if sps.MbAdaptiveFrameFieldFlag && address%2 == 0 {
+			slice.writeBits(0, 1) // mb_field_decoding_flag
+		}
 		slice.writeGolomb(intraDC)
 		slice.writeBits(1<<bitCount-1, bitCount)
 	}
@@ -163,7 +188,11 @@ func EncodeBlank(repeat []byte, sps *h264.SPS) []byte {
 }
 
 func countMacroblocks(sps *h264.SPS) int {
-	return int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1)
+	mapUnitCount := int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1)
+	if sps.FrameMbsOnlyFlag {
+		return mapUnitCount
+	}
+	return 2 * mapUnitCount
 }
 
 // startRepeat writes the slice header of a picture that is no reference, up to pic_order_cnt_lsb.
@@ -171,6 +200,9 @@ func startRepeat(sliceType SliceType, frameNumber, orderCount uint64, sps *h264.
 	slice := writer{buffer: []byte{byte(h264.NALUTypeNonIDR)}}
 	slice.writeGolomb(0, int(sliceType), repeatPictureSetID)
 	slice.writeBits(frameNumber, int(sps.Log2MaxFrameNumMinus4+4))
+	if !sps.FrameMbsOnlyFlag {
+		slice.writeBits(0, 1) // field_pic_flag
+	}
 	if sps.PicOrderCntType == 0 {
 		slice.writeBits(orderCount, int(sps.Log2MaxPicOrderCntLsbMinus4+4))
 	}

@@ -67,7 +67,11 @@ func insertRepeats(t *testing.T, file []byte, repeatCount int) (original, repeat
 		accessUnit, offset := append(parameterSets, body[5:]...), int32(binary.BigEndian.Uint32(body[1:])<<8)>>8 //nolint:gocritic // Only the first picture has parameter sets.
 		original, repeated, parameterSets = appendAnnexB(original, accessUnit), appendAnnexB(repeated, accessUnit), nil
 		history.AddPicture(accessUnit, &sps, time.Duration(timestamp)*time.Millisecond, time.Duration(offset)*time.Millisecond)
-		require.True(t, history.HasReference())
+		if require.Equal(t, sps.FrameMbsOnlyFlag, history.HasReference()); !sps.FrameMbsOnlyFlag {
+			repeated = appendAnnexB(repeated, history.EncodeBlank())
+			continue
+		}
+		require.Equal(t, EncodeBlank(history.EncodeRepeat(), &sps), history.EncodeBlank())
 		for range repeatCount - 1 {
 			repeated = appendAnnexB(repeated, history.EncodeRepeat())
 		}
@@ -120,6 +124,24 @@ func TestRepeatsLeaveEveryPictureOfTheEncoderIntactAndInOrder(t *testing.T) {
 				require.Equal(t, expected[index], actual[position], "picture %d", index)
 				require.Contains(t, expected[max(index-maxDistance, 0):min(index+maxDistance+1, len(expected))], actual[position+1], "repeat after picture %d", index)
 			}
+		})
+	}
+}
+
+func TestBlankPicturesLeaveInterlacedPicturesIntactAndInOrder(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{
+		"-x264opts tff=1 -tune zerolatency", "-x264opts tff=1 -preset ultrafast", "-x264opts bff=1 -bf 3 -b_strategy 0",
+		"-x264opts tff=1 -bf 2 -pix_fmt yuv422p10le", "-x264opts fake-interlaced=1 -bf 3 -b_strategy 0",
+	} {
+		t.Run(options, func(t *testing.T) {
+			file := runFFmpeg(t, nil, "-f lavfi -i testsrc2=size=128x96:rate=10:duration=7 -threads 1 -c:v libx264 -preset veryfast -pix_fmt yuv420p -g 30 -sc_threshold 0 "+
+				options+" -flvflags no_duration_filesize+no_sequence_end -f flv -")
+			original, withBlanks, sps := insertRepeats(t, file, 1)
+			require.False(t, sps.FrameMbsOnlyFlag)
+			expected, actual := decodeChecksums(t, original), decodeChecksums(t, withBlanks)
+			require.Len(t, actual, 2*len(expected))
+			require.Equal(t, expected, slices.DeleteFunc(actual, func(checksum string) bool { return !slices.Contains(expected, checksum) }))
 		})
 	}
 }

@@ -51,12 +51,13 @@ func encodeBlank(pictures []sample, pause *catalog.Pause) []byte {
 	for _, picture := range pictures {
 		history.AddPicture(picture.Data, description.SequenceSet, picture.DecodeTime, picture.CompositionOffset)
 	}
-	if !history.HasReference() {
+	blank := history.EncodeBlank()
+	if blank == nil {
 		return nil
 	}
 	// A player that starts here needs the host's parameter sets for the pictures after the pause.
 	sequenceSets, pictureSets, _ := bitstream.ParseAVCConfig(pause.Config) // Describe has parsed it.
-	units := slices.Concat(sequenceSets, pictureSets, slices.Collect(bitstream.NALUnits(bitstream.EncodeBlank(history.EncodeRepeat(), description.SequenceSet))))
+	units := slices.Concat(sequenceSets, pictureSets, slices.Collect(bitstream.NALUnits(blank)))
 	return bitstream.JoinNALUnits(slices.Insert(units, len(units)-1, bitstream.RecoveryPointUnit))
 }
 
