@@ -170,7 +170,7 @@ func (s *Service) serveAppendEvent(ctx context.Context, _ string, request append
 			return
 		}
 		nextIndex = show.cutter.NextIndex()
-		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && (!show.cutter.IsLive() || show.findState() == StateEnded) {
+		if record, err = show.addEvent(request, history); errors.Is(err, ErrNotLive) && !show.cutter.IsLive() {
 			reply.State = StateEnded
 		}
 	})
@@ -276,12 +276,11 @@ func (s *show) addEvent(request appendEventRequest, history *eventLog) (*eventRe
 	switch s.applyEnd(now); {
 	case now.Sub(receivedAt) > maxRequestAge, !s.cutter.IsLive() && s.findState() == StateReconnecting:
 		return nil, nil
-	case s.precedesGeneration(receivedAt) && history == nil, s.mayContinueShow && s.lastSaved == nil && s.cutter.IsLive() && s.findState() == StateEnded:
-		return nil, nil
+	case s.precedesGeneration(receivedAt) && history == nil, s.cutter.IsLive() && s.findState() == StateEnded:
+		return nil, nil // Viewers can have a show's first entry before the origin learns that it is saved.
 	case !s.cutter.IsLive(), hasEndedSince(channel, receivedAt, now), s.cutter.PrecedesGeneration(receivedAt) && !s.continuesShowOf(history, receivedAt):
 		return nil, ErrNotLive
-	case s.findState() == StateEnded, receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !s.continuesShowOf(history, receivedAt)):
-		// Until a show's first entry is saved, the other replicas can tell the caller that there is none.
+	case receivedAt.Before(s.liveSince) && !now.Before(s.liveSince) && (!s.mayContinueShow || !s.continuesShowOf(history, receivedAt)):
 		return nil, ErrNotLive
 	case s.lastSaved == nil:
 		return nil, nil // The generation's first entry may yet show that the entries with this ID are lost.

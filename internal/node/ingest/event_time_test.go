@@ -41,6 +41,15 @@ func TestDelayedEventKeepsItsTimeAndItsShow(t *testing.T) {
 	assert.Equal(t, []string{"delayed"}, f.listEventIDs())
 }
 
+// An edge can get the first entry from a follower before the origin learns that it is saved.
+func TestEventThatArrivesBetweenTheCutAndTheSaveOfTheFirstEntryIsSaved(t *testing.T) {
+	f := newFixture(t)
+	f.startHost(nil)
+	f.waitForParts(1)
+	assert.Equal(t, eventStatusSaved, f.appendDelayedEvent("first", getCutTime(&f.readEntries()[0])).Status)
+	assert.Equal(t, []string{"first"}, f.listEventIDs())
+}
+
 func TestEventAfterTheEndIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.startHost(nil)

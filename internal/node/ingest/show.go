@@ -42,7 +42,7 @@ type show struct {
 	// firstIndex is the index of this origin's first entry. events has those of the tail and later ones.
 	firstIndex uint64
 	startedAt  time.Time
-	// liveSince is the cluster time at which the first entry of the current show was saved, as far as this origin knows.
+	// liveSince is the cluster time at which the first entry of the current show was cut, as far as this origin knows.
 	liveSince time.Time
 	// liveSinceIndex is the index of that entry.
 	liveSinceIndex uint64
@@ -266,7 +266,7 @@ func (s *show) handleEntrySaved(entry *media.IndexEntry) {
 		s.entrySaved = nil
 	}
 	if s.findState() == StateEnded {
-		s.liveSince, s.liveSinceIndex = s.service.env.Transport.Now(), entry.Index
+		s.liveSince, s.liveSinceIndex = getCutTime(entry), entry.Index
 	}
 	s.mayContinueShow = s.mayContinueShow && !entry.EndOfShow
 	previous := s.state
