@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,11 @@ const (
 
 func getFrameTime(frame uint64) time.Duration {
 	return media.TicksToDuration(int64(frame*mockFrameTicks), media.VideoTimescale)
+}
+
+// countFrames returns the number of frames that are captured up to elapsed.
+func countFrames(elapsed time.Duration) uint64 {
+	return uint64(media.DurationToTicks(elapsed, media.VideoTimescale)/mockFrameTicks) + 1
 }
 
 // buildChunk returns the frames from first until next. The first frame of a part has the previous index, as a lower bound may.
@@ -97,7 +103,7 @@ func (e *mockEdge) serveChunks(ctx context.Context, request push.Request, send f
 				cursors[next] = mockCursor{index, index * mockFramesPerPart}
 			}
 		}
-		for newest := uint64((elapsed - mockPipelineDelay) / mockPartDuration); ; nextEntry++ {
+		for newest := uint64((elapsed - e.show.videoLag - mockPipelineDelay) / mockPartDuration); ; nextEntry++ {
 			for track := range request.Tracks.All() {
 				messages = e.show.appendParts(messages, track, &cursors[track], nextEntry)
 			}
@@ -107,9 +113,13 @@ func (e *mockEdge) serveChunks(ctx context.Context, request push.Request, send f
 			entry := e.show.buildEntry(nextEntry)
 			entry.Session, messages = 1, append(messages, push.Entry{IndexEntry: entry})
 		}
-		nextFrame := uint64(media.DurationToTicks(elapsed-mockChunkDelay, media.VideoTimescale)/mockFrameTicks) + 1
+		nextFrame := countFrames(elapsed - mockChunkDelay)
 		for track := range request.Tracks.All() {
-			for cursor := &cursors[track]; cursor.nextFrame < nextFrame; cursor.nextFrame++ {
+			frameCount := nextFrame
+			if track.IsVideo() {
+				frameCount = countFrames(elapsed - mockChunkDelay - e.show.videoLag)
+			}
+			for cursor := &cursors[track]; cursor.nextFrame < frameCount; cursor.nextFrame++ {
 				messages = append(messages, e.show.buildChunk(track, cursor.nextFrame, cursor.nextFrame+1))
 			}
 		}
@@ -174,6 +184,22 @@ func TestViewerPlaysChunks(t *testing.T) {
 			require.InDelta(t, 300, v.measureDelay(played).Milliseconds(), 40)
 		}
 	})
+}
+
+func TestViewerWhoWaitedForTheShowPlaysVideoThatLagsItsAudio(t *testing.T) {
+	for _, lag := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(lag.String(), func(t *testing.T) {
+			testChunks(t, func(t *testing.T, v *viewing) {
+				v.show.videoLag = lag
+				v.show.edges["a"].rejection.Store(http.StatusServiceUnavailable)
+				v.play(3 * time.Second)
+				v.show.edges["a"].rejection.Store(0)
+				v.finish(10 * time.Second)
+				assert.Less(t, v.video[0].Start.Sub(v.audio[0].Start), time.Second, "audio before the first picture")
+				assertGapAtMost(t, getFrameTime(1), v.video)
+			})
+		})
+	}
 }
 
 func TestViewerResumesAtTheNextFrame(t *testing.T) {

@@ -44,6 +44,8 @@ type mockShow struct {
 	start time.Time
 	// keyframeInterval is in parts.
 	keyframeInterval uint64
+	// videoLag delays the video of responses with chunks, and therefore their entries.
+	videoLag time.Duration
 	// secondShowIndex, unless 0, starts another show without an entry that ends the first.
 	secondShowIndex uint64
 	// omitsShowStart makes the entries those of an origin of 5237dcef.

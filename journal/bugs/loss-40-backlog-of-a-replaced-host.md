@@ -22,3 +22,5 @@
 **Cost.** A Start has one more optional field. A replaced Go or browser publisher stops only after its backlog, normally within a second. Each takeover reads up to 6 minutes of entries, and saves the last unacknowledged frames twice. A new gateway that publishes to an origin of 5237dcef loses what an earlier encoder has not sent within 1.5 s of an outage's end, so upgrade the cluster first. A catalog that a node of 5237dcef builds during an upgrade still appends such periods.
 
 **Tests.** `TestReplacedPublisherSavesItsBacklog`, `TestEncoderThatRestartsInAnOutageReplacesTheHostThatTookOver`, `TestBacklogOfAReplacedHostWithoutAPeriodMovesNoOtherFrame`, and "a publisher that is replaced in an outage stops after its backlog". `test/frames` no longer excuses the frames of a replaced host.
+
+**A false alarm.** The record tester's soak counts every discarded frame as a loss, and reported 79 in two runs. All were of a replaced host, and were captured in the 0.6 s after its successor had reached the origin. Release 5237dcef reported no outcome for such frames.

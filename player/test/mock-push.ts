@@ -87,6 +87,8 @@ export class MockPush {
   available = 0xff;
   /** The track to which responses with adapt switch, from its previous keyframe. With 0 the edge does not adapt. */
   selectedTrack = 0;
+  /** The delay of the video, and therefore of the entries, in ms. */
+  videoLag = 0;
 
   readonly responses: { channel: string | undefined; signal: AbortSignal }[] = [];
 
@@ -124,13 +126,14 @@ export class MockPush {
     const writeDueMessages = (now: number) => {
       if (query.has("adapt") && this.selectedTrack && this.selectedTrack !== adaptedTrack) switchTrack(this.selectedTrack);
       messages.push(encodeMessage(1, [now * 1000, 0, 0], [this.available]));
-      for (; nextEntry * PART_DURATION + ENTRY_AGE <= now; nextEntry++) {
+      for (; nextEntry * PART_DURATION + ENTRY_AGE + this.videoLag <= now; nextEntry++) {
         messages.push(encodeEntry(nextEntry));
         for (const cursor of cursors) while (cursor.index <= nextEntry) closePart(cursor);
       }
       for (const cursor of cursors) {
         while (cursor.index < nextEntry) closePart(cursor);
-        while (hasChunks && cursor.frame * FRAME_DURATION + CHUNK_AGE <= now)
+        const chunkAge = CHUNK_AGE + (cursor.track === TRACK_AUDIO ? 0 : this.videoLag);
+        while (hasChunks && cursor.frame * FRAME_DURATION + chunkAge <= now)
           messages.push(encodeChunk(cursor.track, cursor.frame, ++cursor.frame));
       }
       const target = new TextEncoder().encode(this.moves.get(host) ?? "");

@@ -49,6 +49,30 @@ for (const protocol of ["push", "push-single"] as const) {
     assert.equal(player.status.rung, "v0");
   });
 
+  for (const videoLag of [150, 300, 500]) {
+    for (const phase of [0, 70, 140]) {
+      test(`${protocol} waits ${3000 + phase} ms for a show and plays video that lags by ${videoLag} ms`, async (context) => {
+        const { element, advanceTime } = installBrowser(context);
+        const push = Object.assign(new MockPush(), { videoLag });
+        const edges = Object.assign(new MockEdges(), { push, videoBitrates: [2000, 1000], isLive: false });
+        context.mock.method(globalThis, "fetch", (url: string, { signal }: Request) => edges.handleRequest(new URL(url), signal));
+        const player = new Player(element, { edgeUrls: ["http://west-1"], protocol });
+        player.load("show");
+        await advanceTime(3000 + phase);
+        edges.isLive = true;
+        await advanceTime(6000);
+        const numbers = listFrames(element.source.video.appended).map(({ number }) => number);
+        const firstAudio = listFrames(element.source.audio.appended)[0]?.number ?? 0;
+        assert.ok((numbers[0] ?? Infinity) - firstAudio < 1000 / FRAME_DURATION, `video starts with frame ${numbers[0]}`);
+        assert.deepEqual(
+          numbers,
+          numbers.map((_, offset) => (numbers[0] ?? 0) + offset),
+        );
+        assert.ok(numbers.length * FRAME_DURATION > 4000, `${numbers.length} pictures`);
+      });
+    }
+  }
+
   test(`${protocol} continues at its next frame after a move and after a silent failure`, async (context) => {
     const { player, edges, push, advanceTime, assertCompleteFrames } = await startPlayer(context, protocol);
     push.moves.set("west-1", "http://west-2");

@@ -371,7 +371,8 @@ func (b *Buffer) tryStart(now time.Duration) {
 	}
 	first, position := b.findTargetPosition(now, b.Pacer.Target())
 	if now >= max(joinDeadline, b.waitingSince+minJoinWait) {
-		if b.StartsEarly && !b.IsLive {
+		// Without IsLive, Pacer has no sample of the video, which may lag the audio.
+		if b.StartsEarly = b.StartsEarly || !b.IsLive && len(b.video) > 0; b.StartsEarly && !b.IsLive {
 			first, position = b.findTargetPosition(now, max(b.Pacer.Target(), ladder.MaxTarget)) // The video is still behind.
 		}
 	} else {
