@@ -10,6 +10,8 @@ type deferredWriter struct {
 	target    frameWriter
 	calls     []func() error
 	hasFrames bool
+	// backlog corrects the capture times of the queued frames.
+	backlog startBacklog
 }
 
 func (w *deferredWriter) isFull() bool { return len(w.calls) >= maxDeferredCalls }
@@ -38,7 +40,8 @@ func (w *deferredWriter) WriteFrame(frame client.HostFrame) error {
 	if w.target != nil {
 		return w.target.WriteFrame(frame)
 	}
-	w.hasFrames, w.calls = true, append(w.calls, func() error { return w.target.WriteFrame(frame) })
+	w.backlog.addFrame(frame)
+	w.hasFrames, w.calls = true, append(w.calls, func() error { return w.target.WriteFrame(w.backlog.correctFrame(frame)) })
 	return nil
 }
 
@@ -46,6 +49,6 @@ func (w *deferredWriter) RecordFrame(frame client.HostFrame, config client.Track
 	if w.target != nil {
 		return w.target.RecordFrame(frame, config)
 	}
-	w.calls = append(w.calls, func() error { return w.target.RecordFrame(frame, config) })
+	w.calls = append(w.calls, func() error { return w.target.RecordFrame(w.backlog.correctFrame(frame), config) })
 	return nil
 }

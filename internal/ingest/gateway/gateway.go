@@ -55,6 +55,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 	var admitted *session
 	var drain sync.WaitGroup
 	defer drain.Wait()
+	requestedAt := time.Now()
 	options, err := g.Authorize(ctx, request)
 	if err == nil {
 		checkAccess := func() error { return nil }
@@ -77,7 +78,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 	if err == nil {
 		logger = logger.With("channel", request.Channel)
 		logger.Info("encoder connected")
-		defectCounts, writer := map[Defect]int{}, &deferredWriter{}
+		defectCounts, writer := map[Defect]int{}, &deferredWriter{backlog: startBacklog{maxDuration: time.Since(requestedAt)}}
 		stream := newStream(writer, func(defect Defect, cause error) {
 			if defectCounts[defect]++; defectCounts[defect] == 1 {
 				logger.Warn("the encoder's stream has a defect; further ones of its kind are only counted", "defect", defect, "error", cause)
@@ -93,7 +94,7 @@ func (g *Gateway) serveSource(ctx context.Context, request source.Request, conne
 				probeContext = lease.ctx
 			}
 			err := relayPackets(probeContext, connection, stream, func() (bool, error) {
-				return writer.isFull() || writer.hasFrames && (!isRTMP || stream.hasShownCodecs()), nil
+				return writer.isFull() || writer.hasFrames && !writer.backlog.isDraining() && (!isRTMP || stream.hasShownCodecs()), nil
 			})
 			hasLeft := isDisconnect(err) || errors.Is(err, client.ErrReplaced)
 			if hasLeft {
