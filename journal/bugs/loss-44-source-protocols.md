@@ -62,9 +62,32 @@
 
 **Cost.** If the encoder pauses and its uplink has no idle time afterwards, the pause counts as a backlog until it has some (WRONG-7, `TestPauseIsFollowedOnAConnectionThatIsNeverIdle`). `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity` required that case, and no longer does. With 3% of spare capacity, viewers resume after 4.3 s in the simulation.
 
-**No full fix is possible.** An encoder's FIN waits behind its media, so the node sees the same bytes from one that has closed and one that has not. Any ping can therefore reach a closed socket, and without one a pause and a backlog look alike. The loss now needs a backlog that the node cannot see: behind a proxy that forwards whole messages, from a stall that starts with the ping, or on a link under about 600 kbit/s when a segment happens to end with a message. `TestEncoderThatIsPingedAfterItsCloseLosesNoPacket` shows TCP's part.
+**No full fix is possible.** An encoder's FIN waits behind its media, so the node sees the same bytes from one that has closed and one that has not. Any ping can therefore reach a closed socket, and without one a pause and a backlog look alike. The loss now needs a backlog that the node cannot see: behind a proxy that forwards whole messages, from a stall that starts with the ping, or on a link under about 600 kbit/s when a segment happens to end with a message. `TestEncoderThatAnswersPingsAndIsPingedAfterItsCloseLosesNoPacket` shows TCP's part.
 
 **Tests.** `TestEncoderWithUnsentMediaGetsNoPing` and `TestEncoderThatFillsItsUplinkFromTheStartGetsNoPing`.
+
+## The pings of the start reset librtmp, and a file behind a proxy
+
+**Found by** a later fixer, a model, who ran three encoders through a slow relay.
+
+**Causes.** librtmp reads nothing after `Publish.Start`, so the first ping stayed in its socket, and every close was a reset. That needed no proxy. A file that is sent faster than real time got the pings of the start if a proxy hid the saturation.
+
+**Fixes.** The first ping shares its write with `Publish.Start`. A client that reads into a buffer takes both from its socket, and gets no further ping until it answers. Media that has gained over 30 ms on real time in one of the last two seconds gets no ping of the start.
+
+| Recorded pictures of 270, real processes, one run each | Before | After |
+|---|--:|--:|
+| GStreamer's `rtmpsink` (librtmp), whose uplink falls to 40% of its bitrate 2 s before the end | 235 | 270 |
+| ffmpeg without `-re`, behind a proxy that forwards whole messages, at 2.4 Mbit/s | 70 | 270 |
+| The same at 1.5 Mbit/s | 49 | 270 |
+| Seven other cases of ffmpeg, `rtmpsink` and `rtmp2sink` | 270 | 270 |
+
+**ffmpeg gets no such first ping.** It reads one message at a time, and the next only after ten packets, so a shorter stream would close with the ping unread. Its version string identifies it.
+
+**Cost.** An encoder that starts with a burst has its first two responses about 2 s later. A client that neither buffers nor reads now has the unread ping from its start, and not from its first idle second. One that buffers, and parses only when its socket is readable, counts as not answering (WRONG-7). Neither kind was among the three encoders.
+
+**Still open.** An encoder that answers pings, and closes just when a step of its delay gets one, behind a backlog that the node cannot see. `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity` requires that ping, for arrivals that are identical until its response.
+
+**Tests.** `TestEncoderThatIsPingedAfterItsCloseLosesNoPacket` was the expected failure, and its encoder reads as librtmp does. Also `TestClientGetsFurtherPingsOnlyAfterItHasAnsweredTheFirst` and `TestEncoderThatIsFasterThanRealTimeBehindAProxyGetsNoPing`. The client of `TestOnePingIsOutstandingUntilItsResponse` now names itself as ffmpeg, so that its first ping is the test's.
 
 ## SRT's last datagram (open)
 

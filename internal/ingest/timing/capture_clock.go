@@ -56,6 +56,7 @@ func (c *captureClock) addFrame(source *track, frame Times, tracks []*track) {
 	lag := max(min(arrival.lag, arrival.delay-earliest.arrival.delay, delay, MaxTrackLag), 0)
 	var adjustment time.Duration
 	if delay -= lag; c.hasUplink {
+		c.delays.gain -= min(delay, 0)
 		adjustment = min(delay, 0) + c.delays.addDelay(max(delay, 0), frame.ArrivedAt)
 	} else if frame.DecodeTime > c.lead {
 		adjustment = delay

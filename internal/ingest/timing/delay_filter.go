@@ -44,6 +44,8 @@ type delayFilter struct {
 	minDelay, previousMinDelay time.Duration
 	// firstDelay is the first of this window.
 	firstDelay time.Duration
+	// gain and previousGain are how far the media has run ahead of real time in this window and the last.
+	gain, previousGain time.Duration
 	// busyTime is how long the connection has been inside a message in this window.
 	busyTime time.Duration
 	pacing   pacingMeter
@@ -99,6 +101,7 @@ func (f *delayFilter) addDelay(delay time.Duration, now time.Duration) (adjustme
 	isFalling := f.minDelay <= f.previousMinDelay-maxDelayNoise
 	trend := delayTrend{hasStepped: f.minDelay > f.previousMinDelay+2*maxSteadyDelay, isSteady: (delay - f.firstDelay).Abs() <= maxSteadyDelay}
 	trend.mayHaveUnsentMedia, trend.isSaturated = f.queuedCount > 0 || delay > f.minDelay+minStallDuration, isSaturated
+	trend.isAhead, f.previousGain, f.gain = max(f.gain, f.previousGain) > maxDelayNoise, f.gain, 0
 	if f.minDelay <= maxSteadyDelay || f.previousMinDelay <= maxSteadyDelay {
 		adjustment = min(f.minDelay, maxSlewPerWindow)
 	} else {

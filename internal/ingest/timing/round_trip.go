@@ -97,6 +97,8 @@ type delayTrend struct {
 	seemsPause, wasAdjusted bool
 	// mayHaveUnsentMedia is true if the connection was never idle in the window, or has stalled at its end. isSaturated is true if it was hardly idle.
 	mayHaveUnsentMedia, isSaturated bool
+	// isAhead is true if the media arrives faster than real time. The encoder's send buffer is then full, whatever a proxy hides.
+	isAhead bool
 }
 
 // endWindow decides whether to ask for a ping.
@@ -105,7 +107,7 @@ func (m *roundTripMeter) endWindow(trend delayTrend, now time.Duration) {
 		m.latest, m.previous, m.mayHavePaused = pingResponse{}, pingResponse{}, trend.hasStepped
 	}
 	if trend.minDelay <= maxSteadyDelay {
-		m.needsPing = !trend.mayHaveUnsentMedia && !trend.isSaturated && m.baselineCount < baselinePingCount
+		m.needsPing = !trend.mayHaveUnsentMedia && !trend.isSaturated && !trend.isAhead && m.baselineCount < baselinePingCount
 		return
 	}
 	hasResponse := m.latest.receivedAt > 0

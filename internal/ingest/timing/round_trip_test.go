@@ -89,3 +89,30 @@ func TestEncoderThatFillsItsUplinkFromTheStartGetsNoPing(t *testing.T) {
 		assert.False(t, estimator.TakePingRequest(), "ping at %s", elapsed)
 	}
 }
+
+// A proxy that forwards whole messages hides the saturation, but not that the media is ahead of real time.
+func TestEncoderThatIsFasterThanRealTimeBehindAProxyGetsNoPing(t *testing.T) {
+	for _, speed := range []float64{1.1, 1.5, 2, 10} {
+		estimator := newUplinkEstimator()
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += clockTestInterval {
+			arrivedAt := time.Duration(float64(elapsed) / speed)
+			estimator.ObserveUplink(Uplink{ReadSize: 2000}, arrivedAt)
+			estimator.passFrame(media.TrackVideo0, elapsed, elapsed, arrivedAt)
+			if !assert.False(t, estimator.TakePingRequest(), "ping at %s with speed %v", elapsed, speed) {
+				break
+			}
+		}
+	}
+}
+
+func TestEncoderThatStartsWithABurstGetsAPingAfterIt(t *testing.T) {
+	const burstDuration = 5 * time.Second
+	estimator, hasPing := newUplinkEstimator(), false
+	for elapsed := time.Duration(0); elapsed < burstDuration+4*delayWindow; elapsed += clockTestInterval {
+		arrivedAt := max(elapsed-burstDuration, 0)
+		estimator.ObserveUplink(Uplink{ReadSize: 2000}, arrivedAt)
+		estimator.passFrame(media.TrackVideo0, elapsed, elapsed, arrivedAt)
+		hasPing = estimator.TakePingRequest() || hasPing
+	}
+	assert.True(t, hasPing)
+}

@@ -280,17 +280,26 @@ func (c *chunkConn) startMessage(stream *chunkStream, format uint8, header wire.
 	return nil
 }
 
-// writeMessage writes with outgoingChunkSize, which must be announced first.
-func (c *chunkConn) writeMessage(sent message) error {
+// writeMessage makes one write for all messages. It uses outgoingChunkSize, which must be announced first.
+func (c *chunkConn) writeMessage(messages ...message) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	c.writeBuffer = c.writeBuffer[:0]
+	for _, sent := range messages {
+		c.writeBuffer = appendChunks(c.writeBuffer, sent)
+	}
+	_, err := c.writer.Write(c.writeBuffer)
+	return err
+}
+
+func appendChunks(buffer []byte, sent message) []byte {
 	chunkStreamID := byte(mediaChunkStream)
 	if sent.kind <= typePeerBandwidth {
 		chunkStreamID = controlChunkStream
 	} else if sent.kind == typeCommand {
 		chunkStreamID = commandChunkStream
 	}
-	buffer := appendUint24(append(c.writeBuffer[:0], chunkStreamID), min(sent.timestamp, extendedTimestamp))
+	buffer = appendUint24(append(buffer, chunkStreamID), min(sent.timestamp, extendedTimestamp))
 	buffer = binary.LittleEndian.AppendUint32(append(appendUint24(buffer, uint32(len(sent.body))), sent.kind), sent.streamID)
 	for body := sent.body; ; buffer = append(buffer, 0xc0|chunkStreamID) {
 		if sent.timestamp >= extendedTimestamp {
@@ -298,12 +307,9 @@ func (c *chunkConn) writeMessage(sent message) error {
 		}
 		size := min(len(body), outgoingChunkSize)
 		if buffer, body = append(buffer, body[:size]...), body[size:]; len(body) == 0 {
-			break
+			return buffer
 		}
 	}
-	c.writeBuffer = buffer
-	_, err := c.writer.Write(buffer)
-	return err
 }
 
 func (c *chunkConn) writeControl(kind uint8, value uint32, suffix ...byte) error {

@@ -3,7 +3,9 @@ package rtmp
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,7 +13,7 @@ import (
 	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
-// checkClosingEncoder has an encoder that reads nothing after its setup, as ffmpeg at its end. It closes its socket after
+// checkClosingEncoder has an encoder that reads nothing after its setup, as librtmp does. It closes its socket after
 // packetCount packets, of which the last unsentCount are still in its send buffer. The server calls afterClose, and must get all.
 func checkClosingEncoder(t *testing.T, afterClose func(*ServerConn)) {
 	const packetCount, unsentCount, packetSize = 300, 12, 10_000
@@ -61,5 +63,31 @@ func TestEncoderThatClosesBehindABacklogLosesNoPacket(t *testing.T) {
 }
 
 func TestEncoderThatIsPingedAfterItsCloseLosesNoPacket(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-44", func(t *testing.T) { checkClosingEncoder(t, (*ServerConn).Ping) })
+	checkClosingEncoder(t, (*ServerConn).Ping)
+}
+
+// Only an encoder that has answered the first ping gets further ones.
+func TestEncoderThatAnswersPingsAndIsPingedAfterItsCloseLosesNoPacket(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-44", func(t *testing.T) {
+		checkClosingEncoder(t, func(server *ServerConn) {
+			server.chunks.pings.handleResponse(probeValue, time.Now())
+			server.Ping()
+		})
+	})
+}
+
+func TestClientGetsFurtherPingsOnlyAfterItHasAnsweredTheFirst(t *testing.T) {
+	server, input, output := acceptClient(t, object{"app": "live"})
+	probe := slices.Clone(output.Bytes()[output.Len()-6:])
+	require.Equal(t, []byte{0, userControlPingRequest}, probe[:2])
+	output.Reset()
+	server.Ping()
+	require.Zero(t, output.Len())
+	input.Write(encodeMessages(message{kind: typeUserControl, body: append([]byte{0, userControlPingResponse}, probe[2:]...)}, audioMessage))
+	_, err := server.ReadPacket()
+	require.NoError(t, err)
+	roundTrip, pingAge := server.TakeRoundTrip()
+	require.Zero(t, roundTrip+pingAge)
+	server.Ping()
+	require.NotZero(t, output.Len())
 }

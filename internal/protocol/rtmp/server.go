@@ -43,6 +43,8 @@ type ServerConn struct {
 	busyTakenAt time.Time
 	// canReconnect is true if the client has stated that it follows a reconnect request.
 	canReconnect bool
+	// isFFmpeg is true if the client has named libavformat as its version.
+	isFFmpeg bool
 	// takenBytes is the sum of the results of TakeReadSize, modulo 2^32.
 	takenBytes uint32
 }
@@ -78,6 +80,8 @@ func (s *ServerConn) readRequest() (channel, streamKey string, err error) {
 			path, _ = getValue[object](command, 2)["app"].(string)
 			capabilities, _ := getValue[object](command, 2)["capsEx"].(float64)
 			s.canReconnect = int(capabilities)&capabilityReconnect != 0
+			version, _ := getValue[object](command, 2)["flashVer"].(string)
+			s.isFFmpeg = strings.Contains(version, "Lavf")
 			err = s.answerConnect(transaction)
 		case "createStream":
 			err = s.chunks.writeCommand(0, "_result", transaction, nil, publishStreamID)
@@ -150,10 +154,17 @@ func (s *ServerConn) answerConnect(transaction float64) error {
 }
 
 // Accept lets the client send media.
+//
+// A socket that is closed with unread input discards its unsent media, and librtmp reads nothing after this answer.
+// The first ping therefore shares the answer's write, and so its read. ffmpeg would leave that ping in its socket, and does read later.
 func (s *ServerConn) Accept() error {
 	s.limiter.N, s.chunks.isMediaAllowed = 1<<63-1, true
 	s.chunks.reader = bufio.NewReaderSize(s.chunks.reader, mediaBufferSize)
-	return s.writeStatus("status", "NetStream.Publish.Start", "Publishing.")
+	answer := newStatusMessage("status", "NetStream.Publish.Start", "Publishing.")
+	if s.isFFmpeg {
+		return s.chunks.writeMessage(answer)
+	}
+	return s.chunks.writeMessage(answer, s.chunks.pings.startPing(probeValue))
 }
 
 // RefusalCode is the status code of a refusal. OBS shows the description of only these three.
@@ -172,7 +183,7 @@ const (
 // called concurrently with ReadPacket.
 func (s *ServerConn) Refuse(code RefusalCode, reason error) {
 	// The connection is closed next, whether or not the client is told.
-	_ = s.writeStatus("error", string(code), reason.Error())
+	_ = s.chunks.writeMessage(newStatusMessage("error", string(code), reason.Error()))
 }
 
 // RequestReconnect asks a client that supports it to continue at serverURL, such as rtmp://host:1935 (Enhanced
@@ -187,8 +198,8 @@ func (s *ServerConn) RequestReconnect(serverURL string) error {
 	})
 }
 
-func (s *ServerConn) writeStatus(level, code, description string) error {
-	return s.chunks.writeCommand(publishStreamID, "onStatus", 0, nil, object{"level": level, "code": code, "description": description})
+func newStatusMessage(level, code, description string) message {
+	return message{kind: typeCommand, streamID: publishStreamID, body: appendAMF(nil, "onStatus", 0, nil, object{"level": level, "code": code, "description": description})}
 }
 
 // ReadPacket returns the next packet, whose Data the caller may retain, or

@@ -64,7 +64,7 @@ func TestOnlyAClientThatSupportsItIsAskedToReconnect(t *testing.T) {
 
 func TestOnePingIsOutstandingUntilItsResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, input, output := acceptClient(t, object{"app": "live"})
+		server, input, output := acceptClient(t, object{"app": "live", "flashVer": "FMLE/3.0 (compatible; Lavf59.27.100)"})
 		output.Reset()
 		server.Ping()
 		request := slices.Clone(output.Bytes())
