@@ -112,7 +112,7 @@ func (c *channel) PutEntry(entry *media.IndexEntry, audio []byte) {
 		entry = new(*entry)
 		entry.AccessVersion = 0
 	}
-	added := &slot{entry: entry, arrivalTime: now, entryMessage: push.Entry{IndexEntry: entry}.AppendTo(nil), formats: &formats{}}
+	added := &slot{entry: entry, accessVersion: accessVersion, arrivalTime: now, entryMessage: push.Entry{IndexEntry: entry}.AppendTo(nil), formats: &formats{}}
 	if audio != nil {
 		added.tracks[media.TrackAudio].part.Store(newPart(media.TrackAudio, entry.Index, audio))
 	}
@@ -124,7 +124,7 @@ func (c *channel) addSlot(added *slot) {
 	if newest := c.next.newest(); newest == nil {
 		c.firstEntryTime = now
 	} else if entry.Index > newest.entry.Index {
-		added.formats = newest.formats
+		added.formats, added.accessVersion = newest.formats, max(added.accessVersion, newest.accessVersion)
 	} else {
 		return
 	}
@@ -243,7 +243,9 @@ func (c *channel) dropSlots(count int) {
 // storeView replaces the view with a copy of next.
 func (c *channel) storeView() {
 	c.next.serial++
-	c.view.Store(new(c.next))
+	stored := new(c.next)
+	stored.public = stored.buildPublicView()
+	c.view.Store(stored)
 }
 
 // retire ends the subscription of a channel that no request refers to.

@@ -108,7 +108,7 @@ func (c *channel) requireVideo(current *view, track media.Track, index uint64, n
 		c.requestBackfill(track, index, now)
 	}
 	c.publish(now)
-	return c.view.Load()
+	return c.reloadView(current)
 }
 
 // requireChunks makes the feed deliver the chunks of tracks, whose video must be demanded.
@@ -182,7 +182,7 @@ func (c *channel) requirePlaylist(current *view, track media.Track, now time.Tim
 		c.setDemand(c.next.demandedTracks, c.next.demandedPlaylists.With(track))
 		c.publish(now)
 		c.mutex.Unlock()
-		current = c.view.Load()
+		current = c.reloadView(current)
 	}
 	if !current.isWarm {
 		return c.requireVideo(current, track, noIndex, now)

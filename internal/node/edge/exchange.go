@@ -74,6 +74,8 @@ type requestState struct {
 	// isBrowser is true for a script in a page, and for a browser's own player, which reads segments.
 	isBrowser      bool
 	hasTokenInPath bool
+	// hasPrivateAccess is true if the response may have content that needs a token.
+	hasPrivateAccess bool
 	// isWaitingJoin is true while the request counts in waitingJoins.
 	isWaitingJoin bool
 	continuity    continuity
@@ -292,7 +294,8 @@ func (e *exchange) pollRequest(output *httpserver.Output) {
 		}
 	}
 	if e.failure == nil {
-		e.failure = e.pollLive(output, e.channel.view.Load(), e.service.now())
+		now := e.service.now()
+		e.failure = e.pollLive(output, e.selectView(e.channel.view.Load(), now), now)
 	}
 	if e.failure != nil {
 		e.service.metrics.countFailure(e.failure.status)
@@ -383,7 +386,7 @@ func (e *exchange) sendHeader(output *httpserver.Output, statusCode int, fields 
 // sendBody sends a complete, successful response.
 func (e *exchange) sendBody(output *httpserver.Output, body []byte, contentType *httpserver.Field, cacheFields ...*httpserver.Field) {
 	e.sendHeader(output, http.StatusOK, contentType)
-	if e.channel.record.Load().Private {
+	if e.hasPrivateAccess || e.channel.record.Load().Private {
 		// A cache checks no token, and its key does not have one from the Authorization header.
 		output.AddFields(fieldNoStore)
 	} else {

@@ -114,6 +114,9 @@ func (w window) extendListing(last *slot, earliest time.Time) time.Time {
 func (c *channel) loadPlaylist(current *view, track media.Track, last *slot, now time.Time) *playlistVersion {
 	earliest := now.Add(-c.service.limits.unlist)
 	cached := &last.tracks[track].playlist
+	if current.isRestricted {
+		cached = &last.tracks[track].publicPlaylist
+	}
 	if version := cached.Load(); version != nil && (version.oldestCaptureTime.After(earliest) || c.service.cachesPlaylists) {
 		return version
 	}

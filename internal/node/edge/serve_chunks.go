@@ -43,6 +43,9 @@ func (e *exchange) measureCoverage(sent *trackOutput, slot *slot, track media.Tr
 
 // maySend reports whether chunk may be served under current, which can be older than it.
 func (e *exchange) maySend(chunk *chunk, current *view, now time.Time) bool {
+	if current.isRestricted && chunk.accessVersion < current.accessVersion {
+		return false
+	}
 	return chunk.accessVersion <= current.accessVersion && now.Sub(chunk.CaptureTime) < e.service.limits.unlist
 }
 

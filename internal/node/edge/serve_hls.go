@@ -150,6 +150,9 @@ func (e *exchange) pollSlots(output *httpserver.Output, current *view, slots win
 	if slots[0].age(now) >= e.service.limits.expire {
 		return failureExpired
 	}
+	if current.isFromPrivateTime(slots[0]) && !e.hasPrivateAccess {
+		return failureUnauthorized
+	}
 	if slots[0].findListedFormat(e.track) == nil {
 		return failureUnknownMedia
 	}

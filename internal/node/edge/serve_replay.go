@@ -239,6 +239,9 @@ func (r *replayServer) fetchAuthorized(request replayRequest) (*cluster.Channel,
 
 func (r *replayServer) fetchFile(record *cluster.Channel, request replayRequest) (*shows.File, error) {
 	key := fmt.Sprint(record.ID, " ", record.GetFirstGeneration(), " ", request.showID, " ", request.name, " ", request.isGzip)
+	if request.name == shows.ThumbnailName {
+		key = fmt.Sprint(key, " ", record.AccessVersion)
+	}
 	return r.cache.Get(key, func() (bytecache.Entry[*shows.File], error) {
 		if request.kind == replay.KindSegment {
 			r.fetches <- struct{}{}

@@ -42,7 +42,8 @@ func (r *replayServer) prepareThumbnail(request replayRequest) func(*httpserver.
 		cause = failureNoPicture
 	case cause == nil && record.Ended && s.hasCurrentDirectory():
 		cause = failureClosed
-	case cause == nil && record.Ended:
+	// The picture of a replica that has not heard that the channel is public may be from its private time.
+	case cause == nil && (record.Ended || !record.Private && file.AccessVersion < record.AccessVersion):
 		cause = failureStaleDirectory
 	}
 	if cause != nil {

@@ -61,6 +61,9 @@ func (v *view) hasShowEnded() bool {
 
 // requireShowCheck starts a check if current lacks live media and has no check from minTime on.
 func (c *channel) requireShowCheck(current *view, minTime, now time.Time) {
+	if current.isRestricted {
+		current = c.view.Load() // A restricted view is empty at first, also during a show.
+	}
 	isSubscribing := len(current.window) == 0 && now.Sub(c.subscriptionTime) < backfillTimeout
 	if current.showCheck.time.Before(minTime) && current.lacksLiveMedia(now, c.service.limits) && !isSubscribing && !c.showChecker.isRunning.Swap(true) {
 		go c.checkShow()

@@ -19,6 +19,8 @@ import (
 // writes it, and exchanges read it without a lock.
 type slot struct {
 	entry *media.IndexEntry
+	// accessVersion is the highest of the entries up to this one.
+	accessVersion uint64
 	// arrivalTime is when the feed delivered the entry.
 	arrivalTime  time.Time
 	entryMessage []byte
@@ -37,6 +39,8 @@ type slotTrack struct {
 	outcome  atomic.Uint32
 	slate    atomic.Pointer[part]
 	playlist atomic.Pointer[playlistVersion]
+	// publicPlaylist replaces playlist in a restricted view.
+	publicPlaylist atomic.Pointer[playlistVersion]
 	// emptyPartMessage is for the viewers that have the part's frames from chunks.
 	emptyPartMessage atomic.Pointer[[]byte]
 }

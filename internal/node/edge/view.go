@@ -40,6 +40,9 @@ type view struct {
 	keyframeInterval time.Duration
 	status           *status
 	showCheck        showCheck
+	// public is the result of buildPublicView, in which isRestricted is true.
+	public       *view
+	isRestricted bool
 }
 
 // status is the state that viewers are told.

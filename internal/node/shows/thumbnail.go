@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/media/thumbnail"
 	"github.com/sobel-market/livedge/internal/protocol/fmp4"
@@ -32,8 +33,9 @@ func (s *Service) handleReadThumbnail(ctx context.Context, key channelKey) ([]by
 	if err != nil {
 		return nil, err
 	}
-	file, err := getCached[File](ctx, c, fmt.Sprint("thumbnail ", key.FirstGeneration), func(ctx context.Context) (bytecache.Entry[any], error) {
-		file, err := c.makeThumbnail(ctx)
+	record := c.getRecord()
+	file, err := getCached[File](ctx, c, fmt.Sprint("thumbnail ", key.FirstGeneration, " ", record.AccessVersion), func(ctx context.Context) (bytecache.Entry[any], error) {
+		file, err := c.makeThumbnail(ctx, record)
 		if file.Lifetime = listingLifetime; file.Status == FileFound {
 			file.Lifetime = max(s.getThumbnailLifetime(file.CaptureTime), listingLifetime)
 		}
@@ -42,7 +44,7 @@ func (s *Service) handleReadThumbnail(ctx context.Context, key channelKey) ([]by
 	if file.Status == FileFound {
 		file.Lifetime = max(s.getThumbnailLifetime(file.CaptureTime), 0)
 	}
-	file.AccessVersion = max(file.AccessVersion, c.getRecord().AccessVersion)
+	file.AccessVersion = max(file.AccessVersion, record.AccessVersion)
 	return file.encode(), err
 }
 
@@ -50,7 +52,7 @@ func (s *Service) getThumbnailLifetime(captureTime time.Time) time.Duration {
 	return s.env.Config.MaxContentAge - thumbnailMargin - s.now().Sub(captureTime)
 }
 
-func (c *channel) makeThumbnail(ctx context.Context) (file File, err error) {
+func (c *channel) makeThumbnail(ctx context.Context, record *cluster.Channel) (file File, err error) {
 	s := c.service
 	status := s.log.GetLogStatus(c.key.ID)
 	switch last := status.Last; {
@@ -71,7 +73,7 @@ func (c *channel) makeThumbnail(ctx context.Context) (file File, err error) {
 		if last == nil {
 			return nil
 		}
-		accessUnits, pictureIndex, captureTime := c.readLatestPictures(last.Index)
+		accessUnits, pictureIndex, captureTime := c.readLatestPictures(last.Index, findMinPictureVersion(record, last))
 		if len(accessUnits) > 0 && s.getThumbnailLifetime(captureTime) > 0 {
 			s.metrics.thumbnails.Inc()
 			file = File{Status: FileFound, CaptureTime: captureTime, AccessVersion: last.AccessVersion}
@@ -89,10 +91,18 @@ func (c *channel) makeThumbnail(ctx context.Context) (file File, err error) {
 	return file, nil
 }
 
+// findMinPictureVersion returns the access version below which an entry may be from the private time of a channel that is now public.
+func findMinPictureVersion(record *cluster.Channel, last *media.IndexEntry) uint64 {
+	if record.Private && last.AccessVersion <= record.AccessVersion {
+		return 0
+	}
+	return max(record.AccessVersion, last.AccessVersion)
+}
+
 // readLatestPictures returns the last keyframe on this node's disk, and if that is too old, the pictures since.
 // With intra refresh it returns those since the keyframe before.
-// captureTime is not after that of the picture at pictureIndex.
-func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pictureIndex int, captureTime time.Time) {
+// captureTime is not after that of the picture at pictureIndex, whose entry has at least minAccessVersion.
+func (c *channel) readLatestPictures(lastIndex, minAccessVersion uint64) (accessUnits [][]byte, pictureIndex int, captureTime time.Time) {
 	s := c.service
 	readFrames := func(entry *media.IndexEntry, track media.Track) []media.Frame {
 		if trackEntry, _ := entry.FindTrack(track); !trackEntry.Present || trackEntry.IsBlank {
@@ -120,10 +130,11 @@ func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pi
 				continue
 			}
 			captureTime = record.Entry.CaptureTime
+			isAllowed := record.Entry.AccessVersion >= minAccessVersion
 			if refreshIndexes[track] == 0 && !thumbnail.IsSelfContained(frames[0].Data) {
 				refreshIndexes[track] = record.Entry.Index
 				continue
-			} else if refreshIndexes[track] == 0 && s.getThumbnailLifetime(captureTime) >= minThumbnailLifetime {
+			} else if refreshIndexes[track] == 0 && isAllowed && s.getThumbnailLifetime(captureTime) >= minThumbnailLifetime {
 				return [][]byte{frames[0].Data}, 0, captureTime
 			}
 			for _, entry := range slices.Backward(later) {
@@ -134,6 +145,10 @@ func (c *channel) readLatestPictures(lastIndex uint64) (accessUnits [][]byte, pi
 					break
 				}
 				pictureIndex, captureTime, frames = len(frames), entry.CaptureTime, append(frames, next...)
+				isAllowed = entry.AccessVersion >= minAccessVersion
+			}
+			if !isAllowed {
+				return nil, 0, captureTime
 			}
 			for _, frame := range frames {
 				accessUnits = append(accessUnits, frame.Data)
