@@ -53,7 +53,10 @@ func (c channelSettings) applyTo(channel *cluster.Channel) error {
 	if c.Private != nil && *c.Private != channel.Private {
 		channel.AccessVersion++
 	}
-	if channel.Ended = *cmp.Or(c.Ended, &channel.Ended); c.Private != nil {
+	if c.Ended != nil {
+		channel.SetEnded(*c.Ended)
+	}
+	if c.Private != nil {
 		channel.SetPrivate(*c.Private)
 	}
 	if channel.Priority = *cmp.Or(c.Priority, &channel.Priority); channel.Priority < 0 || channel.Priority > maxPriority {

@@ -65,6 +65,8 @@ type Channel struct {
 	StreamKeySuspended bool `json:"stream_key_suspended,omitempty"`
 	// Private channels need a playback token.
 	Private bool `json:"private,omitempty"`
+	// IsEndedByRestore marks a channel that is Ended only because a restore has undone its deletion.
+	IsEndedByRestore bool `json:"ended_by_restore,omitempty"`
 	// IsPublicAccessSuspended marks a channel that is Private only because a restore cannot tell whether it is still public.
 	IsPublicAccessSuspended bool `json:"public_access_suspended,omitempty"`
 	// MinTokenClusterID voids the playback tokens from before the restore that assigned this cluster ID.
@@ -186,11 +188,18 @@ func HashStreamKey(streamKey string) string {
 }
 
 // SetStreamKeyHash replaces the stream key, or revokes it if hash is empty. Either ends its suspension, and a new key also that of public access.
+// A key that differs from the previous one reopens a channel with IsEndedByRestore.
 func (c *Channel) SetStreamKeyHash(hash string) {
+	if c.IsEndedByRestore && hash != "" && hash != c.StreamKeyHash {
+		c.SetEnded(false)
+	}
 	if c.StreamKeyHash, c.StreamKeySuspended = hash, false; hash != "" && c.IsPublicAccessSuspended {
 		c.SetPrivate(false)
 	}
 }
+
+// SetEnded sets Ended, which a stream key then does not change.
+func (c *Channel) SetEnded(isEnded bool) { c.Ended, c.IsEndedByRestore = isEnded, false }
 
 // SetPrivate sets Private, and ends a suspension of public access.
 func (c *Channel) SetPrivate(isPrivate bool) { c.Private, c.IsPublicAccessSuspended = isPrivate, false }

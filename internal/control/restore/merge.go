@@ -95,7 +95,10 @@ func mergeRecordingVersions(channel, newer *cluster.Channel) {
 
 // mergeEnd gives channel the end in newer. It reopens no channel.
 func mergeEnd(channel, newer *cluster.Channel) {
-	if channel.Ended = channel.Ended || newer.Ended; newer.EndedAt.After(channel.EndedAt) {
+	if newer.Ended && (!channel.Ended || channel.IsEndedByRestore) {
+		channel.Ended, channel.IsEndedByRestore = true, newer.IsEndedByRestore
+	}
+	if newer.EndedAt.After(channel.EndedAt) {
 		channel.EndedAt = newer.EndedAt
 	}
 }
@@ -103,7 +106,7 @@ func mergeEnd(channel, newer *cluster.Channel) {
 // closeDeletedChannel makes channel, which newer shows to be deleted, accept no host and no viewer without a token of the cluster with clusterID.
 // It does not stay deleted, because a restore is the only way to get the recordings back after a mistaken deletion.
 func closeDeletedChannel(channel, newer *cluster.Channel, clusterID uint64, now time.Time) {
-	end := cluster.Channel{Ended: true, EndedAt: now.UTC()}
+	end := cluster.Channel{Ended: true, IsEndedByRestore: true, EndedAt: now.UTC()}
 	if newer.LastDeletion != nil {
 		end.EndedAt = newer.LastDeletion.Time
 	}

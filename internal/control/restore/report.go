@@ -41,7 +41,7 @@ func (r *Result) FormatReport() string {
 			"  A public channel is private until it gets a stream key or a PATCH of private. Earlier playback tokens are void.\n")
 	}
 	writeList("Channels that were deleted after the backup, and exist again, ended and private", r.UndeletedChannels,
-		"The API reads their recordings again, as far as the disks still have the parts. Delete them again, or reopen them with PATCH /v1/channels/ID.")
+		"The API reads their recordings again, as far as the disks still have the parts. Delete them again, or reopen them with a new stream key or PATCH /v1/channels/ID. Only a PATCH makes them public.")
 	writeList("Channels that were created after the backup, and are dropped", r.DroppedChannels, "To keep them, restore from a regional node's directory.v1.json.gz.")
 	writeList("Nodes at new addresses", r.MovedNodes, "")
 	writeList("Nodes that only members.json has, now members", r.AddedNodes, "")

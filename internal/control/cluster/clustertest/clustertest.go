@@ -64,7 +64,7 @@ func DrawChannel(t *rapid.T) cluster.Channel {
 		ID: names.Draw(t, "id"), Region: names.Draw(t, "region"), StreamKeyHash: rapid.StringMatching(`([0-9a-f]{64})?`).Draw(t, "hash"),
 		StreamKeySuspended: rapid.Bool().Draw(t, "suspended"), Private: rapid.Bool().Draw(t, "private"), RevokedSubjects: drawList(t, rapid.String(), 1000),
 		AccessVersion: rapid.Uint64().Draw(t, "access version"), Ended: rapid.Bool().Draw(t, "ended"), EndedAt: times.Draw(t, "ended at"),
-		IsPublicAccessSuspended: rapid.Bool().Draw(t, "public access suspended"), MinTokenClusterID: rapid.Uint64().Draw(t, "token cluster ID"),
+		IsEndedByRestore: rapid.Bool().Draw(t, "ended by restore"), IsPublicAccessSuspended: rapid.Bool().Draw(t, "public access suspended"), MinTokenClusterID: rapid.Uint64().Draw(t, "token cluster ID"),
 		Deleted: rapid.Bool().Draw(t, "deleted"), IsDeleting: rapid.Bool().Draw(t, "deleting"), Budget: time.Duration(rapid.Int64().Draw(t, "budget")), Priority: rapid.Int().Draw(t, "priority"),
 		ReplicaSet: drawReplicaSet(t), EarlierSets: drawList(t, rapid.Custom(drawReplicaSet), 3), FirstGeneration: rapid.Ptr(rapid.Uint32(), true).Draw(t, "first generation"),
 	}
