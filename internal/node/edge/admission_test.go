@@ -539,3 +539,17 @@ func TestStockPlayerWithAValidTokenContinuesWhenTheChannelBecomesPrivate(t *test
 	f.makePrivate()
 	require.Equal(t, http.StatusOK, f.getURL(playlistURL+"?_HLS_msn=0").status)
 }
+
+func TestFullNodeTakesOnlyAnIndexForAReconnect(t *testing.T) {
+	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 1}})
+	last := f.putParts(1)
+	f.openPush("push?tracks=audio").expect("entry 0", "init audio", "audio 0")
+	f.waitUntil("the node is full", func() bool { return f.get("session").status == http.StatusServiceUnavailable })
+	for _, path := range []string{"session?from=", "session?from=-1", "index.m3u8?from=newsletter", "audio.m3u8?from"} {
+		require.Equal(t, "full", f.get("%s", path).header.Get(push.HeaderRefusal), path)
+	}
+	// The browser player reconnects with 0.
+	for _, index := range []uint64{0, last.Index + 1} {
+		require.Equal(t, http.StatusOK, f.get("session?from=%d", index).status, index)
+	}
+}

@@ -203,7 +203,8 @@ func (e *exchange) startLive(request *httpserver.Request, route route) *failure 
 func (e *exchange) openChannel(request *httpserver.Request, id string) *failure {
 	e.channel = nil
 	record, found := e.service.env.Directory.FindChannel(id)
-	_, isReconnect := findParameter(request.Query, "from")
+	from, _ := findParameter(request.Query, "from")
+	_, isReconnect := parseNumber(from, 10)
 	isNewJoin := e.resource.isEntryPoint() && !isReconnect
 	isClosed := found && record.Ended && e.resource != resourceEvents && (isNewJoin || e.service.getTimeUntilClose(record) <= 0)
 	switch {

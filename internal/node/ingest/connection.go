@@ -74,6 +74,9 @@ func (s *Service) serveNative(ctx context.Context, conn net.Conn, markAuthentica
 	defer host.flushTimer.Stop()
 	if err = s.authenticate(ctx, hello.Channel, hello.StreamKey); err == nil {
 		markAuthenticated()
+		err = s.connectionLimiter.waitForToken(ctx, hello.Channel, hello.StreamKey, conn.RemoteAddr().String())
+	}
+	if err == nil {
 		err = s.readMessages(ctx, host, reader)
 	}
 	var refusal publish.Refusal

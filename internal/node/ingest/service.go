@@ -73,7 +73,8 @@ type Service struct {
 	// unfinishedShows has plan.ShowInterrupted or plan.ShowRunning for each replicated channel whose show has not ended.
 	unfinishedShows atomic.Pointer[map[string]string]
 
-	ticks tickMonitor
+	ticks             tickMonitor
+	connectionLimiter connectionLimiter
 
 	mutex         sync.Mutex // guards channels, their referenceCount and originWorkers
 	channels      map[string]*channel
@@ -174,6 +175,7 @@ func (s *Service) Run(ctx context.Context) error {
 	periodic.Run(ctx, tickInterval, func() {
 		s.ticks.observeTick(time.Now())
 		s.requestTicks()
+		s.connectionLimiter.addTokens()
 	})
 	return nil
 }
@@ -355,7 +357,11 @@ func (s *Service) serveRTMP(ctx context.Context, conn net.Conn, markAuthenticate
 // authorizeEncoder returns the options of a publisher that reaches this node in memory and other nodes over TLS.
 func (s *Service) authorizeEncoder(ctx context.Context, request source.Request) (client.PublisherOptions, error) {
 	channel, streamKey := request.Channel, request.StreamKey
-	if err := s.confirmStreamKey(ctx, channel, streamKey); err != nil {
+	if err := s.authenticate(ctx, channel, streamKey); err != nil {
+		return client.PublisherOptions{}, err
+	} else if err = s.connectionLimiter.waitForToken(ctx, channel, streamKey, request.RemoteAddress); err != nil {
+		return client.PublisherOptions{}, err
+	} else if err = s.confirmStreamKey(ctx, channel, streamKey); err != nil {
 		return client.PublisherOptions{}, err
 	}
 	s.encoders.Store(ctx.Value(encoderKey{}), channel)
