@@ -34,7 +34,8 @@ type channel struct {
 	// lastSequence is the sequence of the newest connection.
 	lastSequence uint64
 	// show is nil unless this node is the origin.
-	show *show
+	show            *show
+	successorSearch successorSearch
 }
 
 func (c *channel) addConnection(host *connection) {
@@ -169,6 +170,9 @@ func (c *channel) authorizeSession(ctx context.Context, host *connection, start 
 		}
 	}
 	if isNew {
+		if c.wasReplacedBeforeRestore(ctx, start.Session) {
+			return client.ErrReplaced
+		}
 		c.waitForPredecessor(ctx, start.Session, c.service.env.Directory.GetChannelRecord(c.id).PreviousSession, c.service.env.Transport.Now)
 		if err := c.service.refreshRecord(ctx, c.id); err != nil {
 			return err
