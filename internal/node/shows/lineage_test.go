@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestRestoreTakesNothingOfAnEarlierTestOfABackup(t *testing.T) {
@@ -57,7 +55,7 @@ func TestRestoreTakesNothingOfATestOfABackupFromBeforeThePreviousRestore(t *test
 }
 
 func TestRestoreTakesNothingOfAnEarlierReleasesTestOfABackupFromBeforeThePreviousRestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-41", func(t *testing.T) { requireNoShowOfAnOldBackupsTest(t, 26_000, false, true) })
+	requireNoShowOfAnOldBackupsTest(t, 26_000, false, true)
 }
 
 // requireNoShowOfAnOldBackupsTest restores production twice, and tests the first backup in between. With isEarlierRelease, the test's entries lack the cluster ID.

@@ -26,6 +26,12 @@ const (
 func (c *channel) isOwnEntry(record *cluster.Channel, index, clusterID uint64) bool {
 	directory := c.service.env.Directory
 	generation, floor := media.GenerationOf(index), registry.GetGenerationFloor(directory)
+	// Only the lineage's first range has clusters that this release has not restored. The entries of any other
+	// name their cluster, unless a node was not upgraded, and record must then confirm the generation.
+	if clusterID == 0 && generation < floor && generation >= directory.GetLineage(floor)[0].End &&
+		!slices.ContainsFunc(append(slices.Clip(record.EarlierSets), record.ReplicaSet), func(set cluster.ReplicaSet) bool { return set.Generation == generation }) {
+		return false
+	}
 	return (generation < floor || generation <= record.Generation) && directory.IsInLineage(clusterID, generation, floor)
 }
 
