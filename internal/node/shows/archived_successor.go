@@ -70,9 +70,12 @@ func (c *channel) addArchivedSuccessor(ctx context.Context, session uint64, repl
 		defer cancel()
 	}
 	successor, err := c.findArchivedSuccessor(ctx, session)
-	var isCataloged bool
+	// The catalog takes a successor that continues through the restore for one that has only then arrived.
+	restoredAt, isCataloged := time.UnixMicro(int64(c.service.env.Directory.Members().ClusterID)), false
 	c.update(func() {
-		isCataloged = slices.ContainsFunc(c.catalog.Takeovers, func(takeover catalog.Takeover) bool { return takeover.Session == successor })
+		isCataloged = slices.ContainsFunc(c.catalog.Takeovers, func(takeover catalog.Takeover) bool {
+			return takeover.Session == successor && takeover.Time.Before(restoredAt)
+		})
 	})
 	switch start := media.GetSessionStart(successor); {
 	case successor != 0 && (replacedAt.IsZero() || !isCataloged && start.Before(replacedAt)):

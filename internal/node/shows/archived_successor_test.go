@@ -26,6 +26,7 @@ func TestRestoreKnowsFromTheArchiveThatAHostWasReplaced(t *testing.T) {
 					lost.endShow()
 					s.runFor(settleDuration)
 				}
+				continuing := lost.host
 				lost.host = nil
 				lost.stopNodes()
 
@@ -40,6 +41,11 @@ func TestRestoreKnowsFromTheArchiveThatAHostWasReplaced(t *testing.T) {
 					return replacedAt
 				}
 				for _, isArchiveOnly := range []bool{true, false} {
+					if !isArchiveOnly && continuing != nil {
+						restored.startGeneration()
+						restored.host = continuing
+						s.runFor(10 * time.Second)
+					}
 					require.WithinDuration(s, media.GetSessionStart(successor), findReplacementTime(replacedSession, isArchiveOnly), 0)
 					require.Zero(s, findReplacementTime(successor, isArchiveOnly), "the last host continues")
 				}
