@@ -24,6 +24,16 @@
 
 **Tests.** `TestIncompleteFramesOfAChannelAreBoundedAndReleased`, `TestFrameBudgetHoldsOnlyIncompleteFrames`.
 
+## The connection rate of a stream key
+
+**Fix.** Each key and address gets 60 connections at once and then 10 a second on a node, by any protocol. Up to 16 more wait in order, and a further one closes the oldest. Refusing them was rejected on paper: a loop of connections would run faster and take every token, and an RTMP encoder may not retry. A limit for the key alone would let another holder delay the seller.
+
+**Result.** Four loops at the seller's own address got 171 connections in 11.6 s, against 844 in 10.4 s. Beside them a native host was live after 0.65 s and ffmpeg after 0.87 s, against 0.43 s. Each is one run on a busy machine.
+
+**Limit.** A seller can be kept out by more than 16 concurrent loops with its key at its own address, or behind its proxy. A new key ends that.
+
+**Tests.** `TestConnectionRateOfAStreamKeyIsLimited`, which was an expected failure and now runs in parallel, since it waits for 24 s, and `TestSellerConnectsWhileItsStreamKeyExceedsTheConnectionRate`.
+
 ## Open: the rate of handshakes
 
 A TLS handshake precedes the stream key and the URL, so only a limit by address could refuse it, and viewers behind one NAT share that. Nothing was tried.
@@ -37,5 +47,9 @@ P5 says that a reconnecting viewer is not a new join, at any edge. We found no w
 | A signed ticket from the session | The released players have none, so a full edge would refuse their failover. One ticket would also serve any number of connections, because edges share no state |
 | Accept only a recent position | Any playlist gives one, and a viewer after a long outage has none |
 | Refuse reconnects above a second, higher limit | It breaks P5 when a site is lost, which is when the exemption matters |
+| Accept only an index of the channel's generations | It would pass the expected failure, whose channel starts at generation 1, and close nothing: the browser player of 5237dcef reconnects with `from=0`, and a new channel has generation 0 |
+| Accept a reconnect only after a neighbor's failure | Session refreshes, link checks and changes of rendition send `from` to the viewer's own healthy edge |
 
-None would close the path either: LL-HLS has no sessions, so media playlists and parts pass no admission. Such clients count as viewers, and the node moves or degrades its excess as usual. `TestFullNodeRefusesANewViewerWhoClaimsToReconnect` stays an expected failure.
+A reconnect of a released player is byte for byte a request that anyone can send, and a failed edge cannot say who its viewers were. An edge must therefore admit both or neither. Only a `from` that is no integer, as in a link with `from=newsletter`, is now a new join (`TestFullNodeTakesOnlyAnIndexForAReconnect`).
+
+No option would close the path either: LL-HLS has no sessions, so media playlists and parts pass no admission. Such clients count as viewers, and the node moves or degrades its excess as usual. `TestFullNodeRefusesANewViewerWhoClaimsToReconnect` stays an expected failure.

@@ -8,7 +8,7 @@
 
 **Rejected.** Keeping the deletion, which the expected failure had asked for. A restore is the documented way to get recordings back after a mistaken deletion, and [LOSS-36](loss-36-restore-drops-generations.md) requires that with every directory present.
 
-**Cost.** An operator reopens such a channel with one `PATCH`.
+**Cost.** An operator reopens such a channel with one `PATCH`, or with [a different stream key](hang-27-third-restore.md#a-new-key-did-not-reopen-the-channel).
 
 **Test.** `TestRestoreOpensNoChannelThatARegionalDirectoryHasClosed`.
 
@@ -30,7 +30,7 @@ A channel that returns from a deletion refuses earlier tokens also with a direct
 
 **No fix.**
 
-- An API token that was revoked after the last copy of the state directory. The command has the same inputs with and without that revocation, and the token is the operator's only credential.
+- An API token that was revoked after the last copy of the state directory. The command has the same inputs with and without that revocation, and the token is the operator's only credential. Replacing it at each restore would lock out every backend and each host whose copy the procedure leaves alone.
 - A self-signed token without `iat` has no age. Refusing it would refuse that signer's new tokens for good.
 - A lost host that boots has no link to the restored cluster, and cannot tell that from a partition, in which it must serve.
 

@@ -8,6 +8,6 @@
 
 **Cost.** An edge that hears of the change after the first such entry asks a replica for the record, which delays that entry by a round trip. A viewer without a token cannot recover an event that it missed before the origin had the change.
 
-**Limits.** The live window still has the last 6 s of the private time, with its events. Replays follow the channel's present access, with their events, for anyone who has a show's ID. An API node of 5237dcef does not raise the version.
+**Limits.** Replays follow the channel's present access, with their events, for anyone who has a show's ID. An API node of 5237dcef does not raise the version.
 
 **Tests.** `TestEventsFromBeforeAChannelWasMadePublicNeedAToken`, `TestEachChangeOfPrivateRaisesTheAccessVersion`.

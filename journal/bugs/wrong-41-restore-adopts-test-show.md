@@ -34,3 +34,15 @@ The ranges failed if a test's floor lay within production's range: its backup pr
 **Cost.** 9 bytes in each saved entry of a restored cluster, and none in the original one. A catalog that has already adopted a show keeps it, and a test that an earlier release ran is still told by its generations.
 
 **Tests.** `TestRestoreTakesNothingOfATestOfABackupFromBeforeThePreviousRestore` fails in both cases with the floor 26,000 if the entries lack the ID. `TestLineageOmitsATestWhoseFloorIsNearThatOfAnEarlierRestore` was the expected failure. It asked the ranges, and now asks the rule that the nodes use.
+
+## A test that an earlier release ran
+
+Its entries have no cluster ID, and were taken for production's if their generation lay in one of the ranges.
+
+**Fix.** A cluster that this release has restored runs this release, so its entries have an ID. The first range has all others, because a restore by 5237dcef claims every generation below its floor. An entry without an ID must now be in that range, or in a generation that the channel's record lists.
+
+**Cost.** If nodes of 5237dcef run in a cluster that this release has restored, against the procedure, a later restore does not list their shows of generations that no record names. Their files stay.
+
+**No fix.** If 5237dcef restored production too, neither cluster's entries have an ID, and both can have any generation of the range.
+
+**Test.** `TestRestoreTakesNothingOfAnEarlierReleasesTestOfABackupFromBeforeThePreviousRestore`, which was the expected failure.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/storage/catalog"
 )
 
 func TestRestoreKnowsFromTheArchiveThatAHostWasReplaced(t *testing.T) {
@@ -52,4 +53,15 @@ func TestRestoreKnowsFromTheArchiveThatAHostWasReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBacklogFromBeforeARestoreIsListedByItsStart(t *testing.T) {
+	newSummary := func(startSeconds int64, hasEnded bool) Summary {
+		return Summary{Show: catalog.Show{Start: time.Unix(startSeconds, 0), End: time.Unix(startSeconds+5, 0), HasEnded: hasEnded}}
+	}
+	// The first two follow the restore, and keep the order of the log under any clock.
+	summaries := []Summary{newSummary(200, false), newSummary(300, true), newSummary(20, true), newSummary(30, true), newSummary(10, true)}
+	expected := []Summary{summaries[0], summaries[1], summaries[3], summaries[2], summaries[4]}
+	sortRestoredShows(summaries, time.Unix(100, 0))
+	require.Equal(t, expected, summaries)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +61,19 @@ func List(ctx context.Context, env *service.Environment, record *cluster.Channel
 	if err != nil {
 		return nil, err
 	}
-	return summaries, json.Unmarshal(response, &summaries)
+	err = json.Unmarshal(response, &summaries)
+	sortRestoredShows(summaries, time.UnixMicro(int64(env.Directory.Members().ClusterID)))
+	return summaries, err
+}
+
+// sortRestoredShows orders the shows that ended before restoredAt by their start. The backlog
+// of a replaced host can be such a show, and follow its successor's in the log.
+func sortRestoredShows(summaries []Summary, restoredAt time.Time) {
+	first := len(summaries)
+	for first > 0 && summaries[first-1].HasEnded && summaries[first-1].End.Before(restoredAt) {
+		first--
+	}
+	slices.SortStableFunc(summaries[first:], func(a, b Summary) int { return b.Start.Compare(a.Start) })
 }
 
 // FileStatus is the answer for a file of a replay. The values are transmitted.
