@@ -32,7 +32,7 @@
 
 **Limit.** A seller can be kept out by more than 16 concurrent loops with its key at its own address, or behind its proxy. A new key ends that.
 
-**Tests.** `TestConnectionRateOfAStreamKeyIsLimited`, which was an expected failure and now runs in parallel, since it waits for 24 s, and `TestSellerConnectsWhileItsStreamKeyExceedsTheConnectionRate`.
+**Tests.** `TestConnectionRateOfAStreamKeyIsLimited`, which was an expected failure, and `TestSellerConnectsWhileItsStreamKeyExceedsTheConnectionRate`.
 
 ## Open: the rate of handshakes
 

@@ -13,7 +13,6 @@ import (
 
 // The limits are far above the rate at which a host reconnects.
 func TestConnectionRateOfAStreamKeyIsLimited(t *testing.T) {
-	t.Parallel()
 	const connectionCount, maxBurst, maxPerSecond = 300, 4 * maxChannelConnections, 10
 	f := newFixture(t)
 	f.openControlLane().conn.Close()
