@@ -61,6 +61,7 @@ func (c *Catalog) divideSharedSessions() {
 
 // isOfRestoredShow reports whether run is late frames from the time of an earlier cluster's show that is closed, or precedes a closed one.
 // A restored cluster saves the chunk log of its backup again, which that cluster had saved too.
+// A run that reaches beyond the show is the backlog of a host that repeats its last unacknowledged frames.
 func (c *Catalog) isOfRestoredShow(run *recording.Run) bool {
 	if !run.IsBacklog {
 		return false
@@ -70,7 +71,7 @@ func (c *Catalog) isOfRestoredShow(run *recording.Run) bool {
 		if isClosed = isClosed || show.Timeline == nil; show.End.Before(start) {
 			break
 		} else if isClosed && !start.Before(show.Start) {
-			return show.ClusterID != run.Record.FindClusterID()
+			return show.ClusterID != run.Record.FindClusterID() && !start.Add(run.LastDecodeTime-run.FirstDecodeTime).After(show.End)
 		}
 	}
 	return false
