@@ -39,28 +39,33 @@ func (s *Service) hasDeletedEntries(record *cluster.Channel, index uint64) bool 
 }
 
 // discoverDeletedChannel creates the state of the deleted channel that stream belongs to, unless it is in loaded. A deletion can precede the first checkpoint.
-func (s *Service) discoverDeletedChannel(stream replication.StreamID, loaded []*channel) {
+// loaded must have the channels of all earlier generations. The result adds a created one.
+func (s *Service) discoverDeletedChannel(stream replication.StreamID, loaded []*channel) []*channel {
 	record := s.env.Directory.GetChannelRecord(stream.Channel)
 	deletion := record.LastDeletion
 	if deletion == nil || stream.Generation > deletion.Generation || s.log.GetDeletedHash(media.PartKey{Channel: record.ID, Index: media.FirstIndex(stream.Generation)}) == 0 {
-		return
+		return loaded
 	}
 	// A record has no history of an earlier channel with one generation.
 	key, known := channelKey{record.ID, stream.Generation}, knownRecord{Generation: stream.Generation, Replicas: deletion.Replicas}
 	if stream.Generation < deletion.Generation && !slices.Contains(known.Replicas, s.env.Self.Name) {
 		known.Replicas = append(slices.Clip(known.Replicas), s.env.Self.Name)
 	}
+	var hasHistory bool
 	for _, history := range record.ListHistories() {
 		if last := history.Sets[len(history.Sets)-1]; history.FirstGeneration <= stream.Generation && stream.Generation <= last.Generation {
-			key.FirstGeneration, known = history.FirstGeneration, newKnownRecord(last, history.Sets[:len(history.Sets)-1])
+			key.FirstGeneration, known, hasHistory = history.FirstGeneration, newKnownRecord(last, history.Sets[:len(history.Sets)-1]), true
 		}
 	}
 	hasStream := func(c *channel) bool {
 		return c.key.ID == key.ID && c.key.FirstGeneration <= stream.Generation && stream.Generation <= c.getRecord().Generation
 	}
-	if slices.Contains(known.Replicas, s.env.Self.Name) && !slices.ContainsFunc(loaded, hasStream) {
-		s.requireChannel(key).mergeKnownRecord(&known)
+	if !slices.Contains(known.Replicas, s.env.Self.Name) || slices.ContainsFunc(loaded, hasStream) || !hasHistory && s.extendDeletedChannel(stream, known.Replicas, loaded) {
+		return loaded
 	}
+	created := s.requireChannel(key)
+	created.mergeKnownRecord(&known)
+	return append(loaded, created)
 }
 
 // handleReadDeleted returns the epoch and the payload of the slot, or nothing.

@@ -1,6 +1,7 @@
 package shows
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/statefile"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
+	"github.com/sobel-market/livedge/internal/storage/replication"
 )
 
 // A node has state only for the channels that have had entries. It learns of them from its disk, its peers and the saved entries.
@@ -85,8 +87,9 @@ func (s *Service) discoverChannels(ctx context.Context) {
 		addFormerPeers(record.LastDeletion)
 	}
 	loaded := s.listChannels()
+	slices.SortFunc(s.storedStreams, func(a, b replication.StreamID) int { return cmp.Compare(a.Generation, b.Generation) })
 	for _, stream := range s.storedStreams {
-		s.discoverDeletedChannel(stream, loaded)
+		loaded = s.discoverDeletedChannel(stream, loaded)
 	}
 	s.storedStreams = nil
 	s.hasListedChannels.Store(true)
