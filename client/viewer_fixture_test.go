@@ -44,6 +44,8 @@ type mockShow struct {
 	start time.Time
 	// keyframeInterval is in parts.
 	keyframeInterval uint64
+	// motionIndex ends a still picture, during which the sessions list a hundredth of each video bitrate.
+	motionIndex uint64
 	// videoLag delays the video of responses with chunks, and therefore their entries.
 	videoLag time.Duration
 	// secondShowIndex, unless 0, starts another show without an entry that ends the first.
@@ -380,7 +382,11 @@ func (e *mockEdge) buildSession() push.Session {
 		if track.Track == media.TrackVideo0 && newest.Index < e.show.topTrackIndex || track.Track > media.TrackVideo0 && newest.Index < e.show.lowerTracksIndex {
 			continue
 		}
-		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: mockBitrates[track.Track], Available: !e.isWithdrawn(track.Track)})
+		bitrate := mockBitrates[track.Track]
+		if track.Track.IsVideo() && newest.Index < e.show.motionIndex {
+			bitrate /= 100
+		}
+		session.Tracks = append(session.Tracks, push.Track{Name: track.Track, Bitrate: bitrate, Available: !e.isWithdrawn(track.Track)})
 	}
 	for _, name := range slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == e.name }) {
 		session.Alternates = append(session.Alternates, push.Edge{Site: name, Region: e.show.edges[name].region, URL: fmt.Sprint("http://", name)})

@@ -331,6 +331,7 @@ func (r *hlsReader) handlePart(request hlsRequest, response *httpconn.Response, 
 		isKeyframeLate := r.lacksKeyframe && isListed && !listed.Independent
 		r.lacksKeyframe = part.isFallback && listed.Independent
 		viewer.update(stream, func(now time.Duration) {
+			viewer.observeVideoSize(now, &part)
 			viewer.handleVideo(now, stream, &part)
 			if isKeyframeLate && stream.video == viewer.selectVideo() && viewer.ladder.ObserveLateKeyframe(now) {
 				viewer.streams.close(func(other *viewerStream) bool { return other == stream })

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,10 @@ const (
 	// no other signal of availability, so it refreshes faster while a track is missing.
 	sessionRefreshInterval      = 5 * time.Minute
 	availabilityRefreshInterval = 1500 * time.Millisecond
+	// LL-HLS has bitrates only from sessions. It refreshes once its video has exceeded
+	// bitrateTolerance times the bitrate by the size of maxExcessDuration, which allows for keyframes.
+	bitrateTolerance  = 1.5
+	maxExcessDuration = 2 * time.Second
 	// From slowRoundTrip on, a join opens a spare connection in case its first rendition is too high.
 	slowRoundTrip = 50 * time.Millisecond
 	// probeTimeout, plus two round trips, limits the share of a slow link that a probe takes from audio.
@@ -39,6 +44,8 @@ type sessionState struct {
 	reporter    playbackReporter
 	// trackChange is nil while the last session describes the tracks.
 	trackChange *trackChange
+	// excessDuration is the size of the video beyond bitrateTolerance, as a duration at its bitrate.
+	excessDuration time.Duration
 }
 
 // trackChange records that the viewer noticed at time that the tracks may differ from index on.
@@ -116,6 +123,15 @@ func (v *Viewer) applyTracks(now time.Duration, session *push.Session) {
 	v.streams.close(func(stream *viewerStream) bool {
 		return stream.video == noVideo && stream.clockTrack != v.selectClockTrack()
 	})
+}
+
+// observeVideoSize notices from an LL-HLS part that the bitrates of the last session are too low.
+func (v *Viewer) observeVideoSize(now time.Duration, part *receivedPart) {
+	sizeDuration := time.Duration(8*len(part.Data)) * time.Second / time.Duration(max(v.bitrates[part.Track], 1))
+	v.excessDuration = max(0, v.excessDuration+sizeDuration-time.Duration(bitrateTolerance*float64(part.timing.End-part.timing.Start)))
+	if v.excessDuration > maxExcessDuration {
+		v.excessDuration, v.trackChange = 0, cmp.Or(v.trackChange, &trackChange{index: part.Index, time: now})
+	}
 }
 
 // selectClockTrack returns the track of a stream without video. LL-HLS has no entries, so

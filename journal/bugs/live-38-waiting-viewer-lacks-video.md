@@ -9,7 +9,7 @@
 | Option | Result in a mock with lags of 150 to 500 ms |
 |---|---|
 | Count video as live once a chunked part ends with the newest entry | Still 1.9 s without video when the join's keyframe was late |
-| Start at the newest position that has 100 ms or more of video after it | 3 s without video in 2 of 2,160 joins, which had one picture |
+| Start at the newest position that has 180 ms of video after it | 3 s without video in 2 of 2,160 joins, which had one picture |
 | Start at the oldest audio (chosen) | No failure in 5,400 joins |
 
 **Cost.** Such a join starts with the age of its keyframe, and then catches up.

@@ -28,6 +28,10 @@ export class TrackList {
     return (this.ladder.bandwidth || Infinity) / this.getTotalBitrate(track);
   }
 
+  getBitrate(track: number): number {
+    return this.#bitrates.get(track) ?? 0;
+  }
+
   /** Returns the bitrate of track with the audio's, or 0 if the host does not declare it. */
   getTotalBitrate(track: number): number {
     const bitrate = this.#bitrates.get(track);

@@ -132,6 +132,7 @@ export class VideoReceiver {
     stream.isLive ||= stream.nextVideo > 0 && hasWaited && span.index + MAX_LIVE_PARTS > this.viewer.audio.nextIndex;
     stream.nextVideo = Math.max(stream.nextVideo, span.chunk ? span.index : span.index + 1);
     this.viewer.router.observeVideo();
+    if (this.viewer.protocol === "hls") this.viewer.sessions.observeVideoSize(now, span);
     const [isSelected, hasHole] = [span.track === this.viewer.selectedVideo, cursor.hasHoleBefore(span)];
     // After a hole, the first keyframe of any rendition is used.
     const startsInterim = stream.isInterim === true && cursor.track === 0;

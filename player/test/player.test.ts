@@ -220,6 +220,19 @@ test("LL-HLS leaves a rendition whose keyframes are late, and returns to it", as
   assert.equal(player.status.rung, "v0");
 });
 
+test("LL-HLS learns the bitrates that follow a still picture", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [4000, 2000] });
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  edges.videoBitrates = [400_000, 200_000];
+  const countSessions = () => edges.requests.filter(({ pathname }) => pathname.endsWith("/session")).length;
+  const sessionCount = countSessions();
+  await advanceTime(2000);
+  assert.ok(countSessions() > sessionCount, "no session after the rise");
+  const settledCount = countSessions();
+  await advanceTime(20_000);
+  assert.deepEqual([player.status.rung, countSessions()], ["v0", settledCount]);
+});
+
 test("the target delay has a reserve on a slow link, and is normal 5 s after its recovery", async (context) => {
   const edges = Object.assign(new MockEdges(), { videoBitrates: [400_000] });
   const { player, advanceTime } = await startPlayer(context, "hls", edges);

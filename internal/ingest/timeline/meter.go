@@ -9,6 +9,9 @@ import (
 const (
 	// bitrateDecay gives measured bitrates a time constant of 50 parts.
 	bitrateDecay = 0.98
+	// burstWindow is the time constant of burstBitrate. From burstRatio times the mean, it shows that the picture has changed.
+	burstWindow = time.Second
+	burstRatio  = 1.5
 	// frameRateDecay gives the frame rate of a transcoder's source a time constant of 10 parts.
 	frameRateDecay = 0.9
 	// minLongIntervalCount distinguishes a low frame rate from one gap.
@@ -37,6 +40,8 @@ type trackMeter struct {
 	lastKeyframeAt, keyframeInterval time.Duration
 	// recentBits and recentSeconds are decaying sums over the track's parts.
 	recentBits, recentSeconds float64
+	// burstBitrate is the recent bitrate of the pictures that are not keyframes.
+	burstBitrate float64
 	// countedFrames and countedSeconds are the same with frameRateDecay.
 	countedFrames, countedSeconds float64
 }
@@ -73,6 +78,8 @@ func (m *trackMeter) addFrame(added *frame, lead time.Duration) {
 		m.keyframeInterval, m.lastKeyframeAt = sinceKeyframe, added.DecodeTime
 	} else if added.Track.IsVideo() {
 		m.keyframeInterval = max(m.keyframeInterval, sinceKeyframe)
+		window := max(interval, burstWindow).Seconds()
+		m.burstBitrate += (float64(8*added.Size) - m.burstBitrate*interval.Seconds()) / window
 	}
 }
 
@@ -90,6 +97,10 @@ func (m *trackMeter) addPart(frames []*frame, duration time.Duration) {
 	m.countedFrames, m.countedSeconds = m.countedFrames*frameRateDecay+float64(len(frames)), m.countedSeconds*frameRateDecay+duration.Seconds()
 	for _, source := range frames {
 		m.recentBits += float64(8 * source.Size)
+	}
+	if m.burstBitrate*m.recentSeconds > burstRatio*m.recentBits {
+		// The mean restarts, since the parts of a still picture would keep it too low for 10 s and more.
+		m.recentBits, m.recentSeconds = m.burstBitrate*burstWindow.Seconds(), burstWindow.Seconds()
 	}
 }
 
