@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/client"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // openEndedShow publishes clip as a show, and starts a browser for it.
@@ -46,11 +45,9 @@ func TestReplayWithIntraRefreshPlaysFromALink(t *testing.T) {
 
 // Three segments in a row have no keyframe.
 func TestReplayWithDistantKeyframesPlaysFromALink(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
-		tab, show := openEndedShow(t, encodeClip(t, "30", "-t", "34", "-g", "3000", "-sc_threshold", "0", "-force_key_frames", "5,31"))
-		tab.run(chromedp.Navigate(show.WatchURL + "&t=25"))
-		tab.waitUntilTrue("video.currentTime > 26 && video.currentTime < 30")
-	})
+	tab, show := openEndedShow(t, encodeClip(t, "30", "-t", "34", "-g", "3000", "-sc_threshold", "0", "-force_key_frames", "5,31"))
+	tab.run(chromedp.Navigate(show.WatchURL + "&t=25"))
+	tab.waitUntilTrue("video.currentTime > 26 && video.currentTime < 30")
 }
 
 func TestReplayDecodesThePicturesAfterALongPause(t *testing.T) {
@@ -71,5 +68,17 @@ func TestReplayDecodesThePicturesAfterALongPause(t *testing.T) {
 		tab.waitUntilTrue(fmt.Sprintf("video.currentTime > %d.5", start))
 		evaluate[int](tab, "video.playbackRate = 4")
 		tab.waitUntilTrue("video.currentTime > 21")
+	}
+}
+
+func TestSeeksInAReplayWithDistantKeyframesShowTheirPictures(t *testing.T) {
+	tab, show := openEndedShow(t, encodeClip(t, "30", "-t", "24", "-g", "3000", "-sc_threshold", "0", "-force_key_frames", "20"))
+	// The last segment is buffered at each seek, which is one or two segments after the keyframe's.
+	for _, position := range []float64{17, 8} {
+		tab.run(chromedp.Navigate(show.WatchURL + "&t=21"))
+		tab.waitUntilTrue("video.currentTime > 21.1")
+		evaluate[int](tab, `(function observe() { return video.requestVideoFrameCallback((_, frame) => { window.shownTime = frame.mediaTime; observe(); }); })()`)
+		evaluate[float64](tab, fmt.Sprint("video.pause(), video.currentTime = ", position))
+		tab.waitUntilTrue(fmt.Sprintf("video.paused && !video.seeking && Math.abs(video.currentTime - %g) < 0.1 && Math.abs(window.shownTime - %[1]g) < 0.1", position))
 	}
 }

@@ -5,6 +5,7 @@ import { encodeFragment, isKeyframe, readSamples } from "../src/fmp4.js";
 import { isNonIdrPicture } from "../src/h264.js";
 import { type Bytes, VIDEO_TIMESCALE } from "../src/protocol.js";
 import { RandomAccess } from "../src/random-access.js";
+import { connectKeyframeSearch } from "./distant-keyframe.js";
 import { listKeyframeFlags, markKeyframes } from "./intra-refresh.js";
 import { PauseConverter } from "./pause.js";
 
@@ -47,6 +48,7 @@ export function createSeekableHls(Hls: typeof HlsClass, video: HTMLVideoElement,
       hls.config.forceKeyFrameOnDiscontinuity = !keyframeFlags[0];
     });
   const hls = new Hls({ ...config, xhrSetup, enableWorker: false });
+  connectKeyframeSearch(Hls, hls, video, () => keyframeFlags.length > 0 && !keyframeFlags.includes(true));
   /** The position of the latest decode error in s, and whether its GOP has yet to be converted. */
   let [errorPosition, isPending] = [-1, false];
   const pauses = new PauseConverter();
