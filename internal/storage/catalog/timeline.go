@@ -533,6 +533,8 @@ type SegmentPlan struct {
 	EarlierPauses []Pause
 	// Losses is by track.
 	Losses [media.TrackCount]BoundaryLosses
+	// SessionTracks is the result of Timeline.listSessionTracks.
+	SessionTracks map[uint64]media.TrackSet
 	// Entries has those of Segment.FirstIndex.
 	Entries      []Span
 	Periods      Periods
@@ -549,6 +551,7 @@ func (s *Show) PlanSegment(number int) *SegmentPlan {
 		Entries: s.listEntries(number), Periods: slices.Clone(timeline.Periods), Limits: maps.Clone(timeline.Limits), AudioConfigs: maps.Clone(timeline.AudioConfigs),
 		Losses: timeline.findBoundaryLosses(timeline.NamedRanges, number-timeline.FirstNumber),
 	}
+	plan.SessionTracks = timeline.listSessionTracks(plan.Start, plan.End)
 	for earlier := number; earlier >= timeline.FirstNumber; earlier-- {
 		if segment := timeline.FindSegment(earlier); timeline.hasOwnFrames(earlier) {
 			plan.PausedTracks = segment.Tracks &^ plan.Tracks

@@ -47,7 +47,7 @@ type Input struct {
 // LoadRendition reads what BuildSegment needs for rendition. For media.TrackIndex, it reads only what ListEvents needs.
 func LoadRendition(ctx context.Context, read ReadSlots, channel string, plan *catalog.SegmentPlan, rendition media.Track) (*Input, error) {
 	return load(ctx, read, channel, plan, func(run *recording.Run, overlaps bool) bool {
-		return overlaps && rendition != media.TrackIndex && (run.Track == rendition || run.Track == media.TrackAudio)
+		return overlaps && rendition != media.TrackIndex && (run.Track == plan.SelectTrack(run.Session, rendition) || run.Track == media.TrackAudio)
 	})
 }
 

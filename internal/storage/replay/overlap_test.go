@@ -49,7 +49,8 @@ func (l *scriptedLog) saveBacklog(runs []media.BacklogRun) {
 	record := &media.IndexRecord{Entry: media.IndexEntry{Index: l.shows.NextIndex, CaptureTime: l.end, Hold: true, EndOfShow: show.HasEnded}}
 	for _, run := range runs {
 		state.Backlog = append(state.Backlog, run.Describe())
-		backlog := media.BacklogRecord{Runs: []media.BacklogRun{run}}
+		// All renditions share one slot.
+		backlog := media.BacklogRecord{Runs: slices.DeleteFunc(slices.Clone(runs), func(other media.BacklogRun) bool { return other.Config.Track.IsVideo() != run.Config.Track.IsVideo() })}
 		l.slots[media.PartKey{Channel: "ch0", Track: media.GetBacklogTrack(run.Config.Track), Index: record.Entry.Index}] = Slot{Payload: backlog.Encode()}
 		if run.Config.Track.IsVideo() {
 			l.pictureCount += len(run.Frames)

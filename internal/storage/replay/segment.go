@@ -131,7 +131,7 @@ func (i *Input) ListEvents() []recording.Event {
 // mergeFrames returns the track's saved frames in the segment, once each and in order.
 func (l *trackLayout) mergeFrames() (merged []sample, _ error) {
 	for _, run := range l.runs {
-		if run.Track != l.track {
+		if run.Track != l.plan.SelectTrack(run.Session, l.track) {
 			continue
 		}
 		frames, content, err := run.Read(context.Background(), l.Input, l.channel, media.TrackConfig{Data: l.plan.AudioConfigs[run.InitVersion]})
