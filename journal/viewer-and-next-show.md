@@ -14,6 +14,6 @@ A new generation must know at its first entry whether it continues a show. It na
 
 **Cost.** An optional field of up to 7 bytes in each entry, and a comment in each playlist.
 
-**Left.** The field is 0 in a show that has had an origin of an earlier release, which writes none.
+**Left.** The field is 0 in a show that has had an origin of an earlier release, which writes none. In `TestViewerDoesNotPlayALaterShowOfAnOriginOfAnEarlierRelease`, every answer that the viewer can get is then the same as for a show that has continued through its outage. A viewer that passes would end each such show at a long reconnect. Only an edge that asks the catalog can tell them apart, with the obstacle above, for a case that ends with the upgrade. It was not built.
 
 **Tests.** `TestViewerThatMissesTheEndOfItsShowDoesNotPlayTheNextOne` and its variant `AfterARestart` on real processes (that replaces an expected failure whose cutter had no earlier generation to learn from), `TestViewerThatResumesInALaterShowGetsOnlyItsOwn`, and an invariant of every simulation of the cutter.

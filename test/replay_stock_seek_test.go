@@ -53,6 +53,12 @@ func TestStockPlayerSeeksIntoAPauseThatEndsWithoutAKeyframe(t *testing.T) {
 	})
 }
 
+func TestStockPlayerSeeksInAReplayWithDistantKeyframes(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-30", func(t *testing.T) {
+		requireStockSeekPlays(t, encodeClip(t, "30", "-t", "34", "-g", "3000", "-sc_threshold", "0"), 25)
+	})
+}
+
 func TestReplayDecodesInterlacedPicturesAfterALongPause(t *testing.T) {
 	clip := encodeClipWithAPause(t, "interlaced=1:scenecut=0")
 	_, show := openEndedShow(t, clip)

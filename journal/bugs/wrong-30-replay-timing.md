@@ -62,9 +62,15 @@ A decoder that starts at a blank picture outputs none, and with B-frames Chromiu
 
 **Open: a pause of over 6 minutes.** The pictures after it decode only if no segment of the pause has a slate. Its first segments are final, and cached as such, before the next picture shows whether it is a keyframe. So either final files change, or every long pause gets blank pictures. That makes seeks fail in other players in the usual case, where the host returns with a keyframe. Neither was built. Expected failure: `TestPicturesAfterAPauseBeyondTheBacklogReachFollowNoSlate`.
 
-## Open: keyframes over 12 s apart
+## Keyframes over 12 s apart
 
-After a seek, hls.js goes back one segment at a time. Its log shows that it counts each one without a keyframe as a parsing error, resets the media, and then loads nothing after the keyframe's segment. The watch page was made to advance hls.js's private `backtrackFragment`. It then buffered 0 to 23 s and from 31 s on, and skipped the linked 25 s, so that was dropped. What is left is to name each segment's keyframe in `show.json`, and to replace hls.js's choice of segments. Expected failure: `TestReplayWithDistantKeyframesPlaysFromALink`.
+After a seek, hls.js goes back one segment at a time. Its log shows that it counts each one without a keyframe as a parsing error, resets the media, and then loads nothing after the keyframe's segment. The watch page was made to advance hls.js's private `backtrackFragment`. It then buffered 0 to 23 s and from 31 s on, and skipped the linked 25 s, so that was dropped.
+
+The watch page now uses only public calls. At that parsing error it fetches the earlier segments until one has a keyframe, reloads the replay there, stays paused until the target is buffered, and seeks to it. Two attempts failed first. A `stopLoad` in the error's listener had no effect, because hls.js sets its state afterwards. With a delay of 150 ms for each request, hls.js skipped to later buffered media during the search, so the page now empties the buffer.
+
+**Cost.** Such a seek loads all media since the keyframe, and shows an earlier picture meanwhile. Other seeks are unchanged. **Tests.** `TestReplayWithDistantKeyframesPlaysFromALink`, which was the expected failure, and `TestSeeksInAReplayWithDistantKeyframesShowTheirPictures`.
+
+**Open.** The search ends 60 s back, where hls.js removes media. Other pages with hls.js still fail: only a keyframe in each segment would help them, which needs a transcoder. Expected failure: `TestStockPlayerSeeksInAReplayWithDistantKeyframes`.
 
 ## Intra refresh
 

@@ -13,3 +13,5 @@
 That costs such a client resumption and seeking in that URL for 24 hours after its last download. Giving the second client the first version was rejected, since it would lack saved frames. If the two start at different nodes, or a node restarts between them, the node of the second still cannot know of the first. Only requiring `If-Range` from everyone would close that.
 
 **Tests.** `TestDownloadsOfIndistinguishableClientsDoNotJoinTwoVersions`, `TestDownloadThatStartedAtAnotherNodeDoesNotJoinTwoVersions`, `TestDownloadWithoutALengthResumesOnlyIfTheRecordingIsFinal`.
+
+**Why the rest stays open.** The second node of `TestIndistinguishableClientsThatStartAtDifferentNodesDoNotJoinTwoVersions` sees one start and one continuation of the same file. So does the node of `TestResumedDownloadDoesNotJoinTwoVersions`. One must answer 200 and the other 206, so no rule of a single node passes both. A redirect to a URL with the version does not help, because `curl -C -` and wget resume at the URL that they were given. What remains is to refuse every resumption without `If-Range`, which ends seeking in ffmpeg and video elements, or to save each download's start at a quorum before its first byte. Neither was built.
