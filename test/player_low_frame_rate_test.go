@@ -48,10 +48,12 @@ func TestHLSJSKeepsAudioWithBFramesAtALowFrameRate(t *testing.T) {
 	}
 }
 
-// By default, ffmpeg holds its audio until the next picture.
+// By default, ffmpeg holds its audio until the next picture. About one run in five stalls.
 func TestHLSJSKeepsAudioThatArrivesOnceASecond(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
-		assert.Less(t, watchBFrames(t, 1, "player=hls.js-default").findLongestSilence(), 2000.0)
+		repeatUntilFailure(t, 25, func(t *testing.T) {
+			assert.Less(t, watchBFrames(t, 1, "player=hls.js-default").findLongestSilence(), 2000.0)
+		})
 	})
 }
 

@@ -47,8 +47,18 @@ func playDerivedRendition(t *testing.T, name string, mode cluster.TranscodeMode)
 	return running, tab
 }
 
+// repeatUntilFailure runs body as a subtest up to maxRunCount times, for a bug that shows only in some runs.
+func repeatUntilFailure(t *testing.T, maxRunCount int, body func(t *testing.T)) {
+	for index := 0; index < maxRunCount && !t.Failed(); index++ {
+		t.Run(strconv.Itoa(index), body)
+	}
+}
+
+// About two runs in five stay on the host's rendition.
 func TestVideoJSStepsDownToADerivedRendition(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) { playDerivedRendition(t, playerVideoJS, cluster.TranscodeAlways) })
+	knownbug.ExpectFailure(t, "LIVE-9", func(t *testing.T) {
+		repeatUntilFailure(t, 10, func(t *testing.T) { playDerivedRendition(t, playerVideoJS, cluster.TranscodeAlways) })
+	})
 }
 
 func TestStockPlayerOnASlowLinkStartsTheTranscoder(t *testing.T) {

@@ -25,6 +25,8 @@ Predicting from the last census alone left 16% and 14%, because joins that wait 
 
 **Still open:** guests, for which no fix is possible. In the test, 2,250 viewers want two nodes for 1,000 each, and the guests come first. The node could serve its own only by exceeding `capacity.viewers`, by disconnecting guests, or by refusing them while it is empty, and each of those breaks another promise. P5 would allow the last, but docs/admission.md promises a full region the idle capacity of others. In `TestCrowdLeavesAnotherRegionItsReserve` it would refuse 480 more viewers and serve nobody in their place.
 
+**An expected failure that passed.** The test of viewers three parts behind admitted 22 to a node for 20, which is its limit, in 20 of 20 runs, and also passed at the commit that added it. Its viewers fetched their first part at once. A distant one first needs several round trips: with a start after 2, 4 and 8 parts, the node admitted 24, 30 and 35, and 44 to 54 at four times the join rate. The test now starts them after 4 parts.
+
 **Cost.** A client that fetches `index.m3u8` and leaves counts for up to 2 s. When LL-HLS viewers stop leaving, a node can exceed its capacity by 1.5 s of their earlier departures.
 
 **Tests.** `TestHLSJoinsCountBeforeTheirFirstCensus`, `TestPushThatWaitsForItsPositionHasHeartbeats`, `TestHLSViewersWhoChangeChannelsAreNotCountedTwice`, `TestNodeAdmitsHLSViewersWhoChangeChannelsEverySecond`, `TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins`, `TestHLSViewersWhoStartWhereThePlaylistSaysFillANodeToItsCapacity`. `TestGuestsDoNotDisplaceANodesOwnViewers`, `TestHLSViewersWhoStartWithABacklogFillANodeToItsCapacity` and `TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins` are expected failures.

@@ -27,3 +27,7 @@ Neither was adopted. `EXT-X-GAP` changes a listed entry and lists it beyond 5 s,
 **Derived renditions.** Shaka did step down to one, in three of three runs at 320x180. Chromium's player stayed on the slate when its rendition ended, in two of two.
 
 **Tests.** The expected failures are in `test/stock_player_long_keyframe_test.go`, `test/stock_player_limits_test.go` and `test/stock_player_interruption_test.go`.
+
+## Two expected failures that passed
+
+`TestHLSJSKeepsAudioThatArrivesOnceASecond` failed in 2 of 10 runs, with silences of 2.1 and 2.2 s, and `TestVideoJSStepsDownToADerivedRendition` in 4 of 10, on three cores with other work. Both bugs remain. Each test now repeats until a run fails, up to 25 and 10 times. At those rates, each passes less than once in a hundred.

@@ -480,26 +480,27 @@ func testJoinsWithABacklog(t *testing.T, backlogPartCount int) {
 	assert.InDelta(t, capacity+3, viewerCount, 3, "the excess is at most the departures of about one viewer sample")
 }
 
-func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) { testDistantJoins(t, 1) }
+func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) { testDistantJoins(t, 1, 0) }
 
 func TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) { testDistantJoins(t, 3) })
+	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) { testDistantJoins(t, 3, 4) })
 }
 
-// testDistantJoins fills a node with viewers who fetch lagPartCount parts behind the newest.
-func testDistantJoins(t *testing.T, lagPartCount uint64) {
+// testDistantJoins fills a node with viewers who fetch lagPartCount parts behind the newest, from startPartCount parts after their join on.
+func testDistantJoins(t *testing.T, lagPartCount uint64, startPartCount int) {
 	f := newEdgesFixture(t, cluster.Node{Name: "edge-a", Site: "a", Capacity: cluster.Capacity{Viewers: 20}})
 	f.isViewerSampleManual.Store(true)
 	f.putParts(15)
 	f.service.takeViewerSample(f.service.now())
-	viewerCount := 0
+	viewerCount, fetchingCounts := 0, make([]int, startPartCount)
 	for step := range 50 {
 		f.service.admission.update(httpserver.Lag{})
 		if f.get("index.m3u8").status == http.StatusOK {
 			viewerCount++
 		}
 		last := f.putParts(1)
-		for range viewerCount {
+		fetchingCounts = append(fetchingCounts, viewerCount)
+		for range fetchingCounts[step] {
 			require.Equal(t, http.StatusOK, f.get("audio/%d.m4s", last.Index-lagPartCount).status)
 		}
 		if step%5 == 4 {
