@@ -52,7 +52,7 @@ func (c *Cutter) findSource() *input {
 // DescribeSource returns the rendition that a transcoder would get. found is false unless a host is sending one.
 func (c *Cutter) DescribeSource() (source media.VideoSource, found bool) {
 	input := c.findSource()
-	if input == nil || !c.IsLive() || c.last.Hold || c.last.Session != c.session.id || input.recentSeconds < minMeasuredSeconds {
+	if input == nil || !c.IsLive() || c.last.Hold || c.last.Session != c.session.id || input.countedSeconds < minMeasuredSeconds {
 		return source, false
 	}
 	source = media.VideoSource{

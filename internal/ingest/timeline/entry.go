@@ -287,7 +287,10 @@ func (c *Cutter) placeInSegment(entry *media.IndexEntry, next *cut, now time.Tim
 	c.segmentStart, c.segmentHasKeyframe = entry.Start, startsWithKeyframe(entry)
 	for _, trackEntry := range entry.ListHostTracks() {
 		config := next.layout[trackEntry.Track].config
-		if input := c.findInput(trackEntry.Track); input != nil {
+		if input := c.findInput(trackEntry.Track); input != nil && input.format.isSame(next.layout[trackEntry.Track]) {
+			// A recovered layout has an earlier origin's measurement in place of the host's declaration.
+			config.Bitrate = cmp.Or(input.format.config.Bitrate, input.measureBitrate(), config.Bitrate)
+		} else if input != nil {
 			config.Bitrate = cmp.Or(config.Bitrate, input.measureBitrate())
 		}
 		entry.Configs = append(entry.Configs, config)

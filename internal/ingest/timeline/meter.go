@@ -12,6 +12,8 @@ const (
 	// burstWindow is the time constant of burstBitrate. From burstRatio times the mean, it shows that the picture has changed.
 	burstWindow = time.Second
 	burstRatio  = 1.5
+	// inheritedWindow is the weight of an earlier origin's bitrate, which keeps the first keyframe from doubling the mean.
+	inheritedWindow = 4 * time.Second
 	// frameRateDecay gives the frame rate of a transcoder's source a time constant of 10 parts.
 	frameRateDecay = 0.9
 	// minLongIntervalCount distinguishes a low frame rate from one gap.
@@ -100,8 +102,13 @@ func (m *trackMeter) addPart(frames []*frame, duration time.Duration) {
 	}
 	if m.burstBitrate*m.recentSeconds > burstRatio*m.recentBits {
 		// The mean restarts, since the parts of a still picture would keep it too low for 10 s and more.
-		m.recentBits, m.recentSeconds = m.burstBitrate*burstWindow.Seconds(), burstWindow.Seconds()
+		m.restartMean(m.burstBitrate, burstWindow)
 	}
+}
+
+// restartMean replaces the measured parts by duration of media at bitrate.
+func (m *trackMeter) restartMean(bitrate float64, duration time.Duration) {
+	m.recentBits, m.recentSeconds = bitrate*duration.Seconds(), duration.Seconds()
 }
 
 func (m *trackMeter) measureBitrate() int {

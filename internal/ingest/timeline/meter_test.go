@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -56,6 +57,34 @@ func TestMeasuredBitrateFollowsARiseWithinTwoSecondsAndIsSteadyOtherwise(t *test
 				video.addMedia(2_500_000, 20*time.Second)
 				assert.InEpsilon(t, 2_500_000, video.addMedia(2_500_000, time.Minute), 0.2, "highest value at a steady bitrate")
 			})
+		}
+	}
+}
+
+func TestBitrateIsMeasuredAcrossAFailoverUnlessTheHostDeclaresIt(t *testing.T) {
+	const failoverAt, riseAt, pictureSize = 6 * time.Second, 10 * time.Second, 4000
+	for _, declaredBitrate := range []int{0, 777_000} {
+		video := generateVideo(30, 30, 0, 20*time.Second)
+		for _, picture := range video {
+			if picture.config.Bitrate, picture.paddingSize = declaredBitrate, pictureSize; picture.capturedAt < riseAt {
+				picture.paddingSize /= 10
+			}
+			if picture.Keyframe {
+				picture.paddingSize *= 8
+			}
+		}
+		s := newSimulation(t)
+		s.failovers = []time.Duration{failoverAt}
+		s.publish(generateAudio(48000, 0, 20*time.Second), video)
+		s.finish(true)
+		for _, record := range s.records {
+			elapsed, expected := record.Entry.CaptureTime.Sub(testStart), 37*8*pictureSize
+			if elapsed < riseAt {
+				expected /= 10
+			}
+			if len(record.Entry.Configs) > 0 && (elapsed > 4*time.Second && elapsed < riseAt-time.Second || elapsed > riseAt+5*time.Second) {
+				assert.InEpsilon(t, cmp.Or(declaredBitrate, expected), record.Entry.Configs[1].Bitrate, 0.2, "at %v", elapsed)
+			}
 		}
 	}
 }

@@ -148,7 +148,9 @@ func (c *Cutter) recoverProgress(now time.Time) {
 	c.progressPosition = c.last.End() + c.lag + c.measureBacklog(c.last.CutDelay-c.lag) + now.Sub(findWriteTime(c.last))
 	for _, trackEntry := range c.last.ListHostTracks() {
 		if input := session.getInput(trackEntry.Track); session.state == stateMapped {
-			input.format = c.layout[trackEntry.Track]
+			if input.format = c.layout[trackEntry.Track]; input.format != nil {
+				input.restartMean(float64(input.format.config.Bitrate), inheritedWindow)
+			}
 			if input.lag.allowance += maxTrackJitter / 4; trackEntry.Present {
 				input.hasFrames, input.isRecovered, input.lastDecodeTime = true, true, session.lead-maxEdgeMismatch
 				input.lastKeyframeAt = input.lastDecodeTime
