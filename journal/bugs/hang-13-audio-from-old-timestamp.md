@@ -30,4 +30,6 @@ That rule compared single packets with a tolerance of 100 ms. It took a track th
 | The end of the delay | It is the first difference, 7 s after the step in the test and arbitrarily late in general. Holding the track until then keeps paused audio silent for the rest of the show, which is the original bug |
 | Content, by lip synchronization | It needs decoders and a model in the gateway, and a visible speaker |
 
+Waiting 8 s and not 2 s was run too. The expected failure then passes, because its delay happens to end by then, and `TestTracksStayAlignedWhenOneTracksTimestampsAreWrong` and `TestTrackThatResumesFromItsOldTimestampIsLiveAndAligned` fail.
+
 Correcting the recording once the delay has ended would change times that are saved, and that viewers have played. The expected failure stays. With a delay of over 3 s the track could not be live in either reading, so the wrong decision affects only its alignment until it catches up.

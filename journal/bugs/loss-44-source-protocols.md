@@ -31,6 +31,13 @@
 
 **Tests.** `TestAudioThatIsOnlyDelayedBeyondAFlushHasNoSilence` was the expected failure. `TestAudioThatIsOnlyRecordedKeepsItsPositionBeforeAPause` has real nodes. `TestFlushOutputsTheFramesBeforeAPauseAndNoneAfterIt` now confirms the pause before it gets the last frames.
 
+**Further attempts at a delay of over 5 s (open).** Until its audio returns, a delayed track and a paused one have sent the same packets, and RTCP reports only what the sender has sent. An AAC frame depends on the 21 ms after it, so the last two frames differ between the two readings, and saved frames never change.
+
+| Attempt | Result |
+|---|---|
+| At the timeout, release only the frames without silence, and encode the last one again if the audio continues | The expected failure passes by the luck of its frame boundary. Over 16 boundaries, the tone is below its level for 7 to 27 ms without the change, and with it for 3 to 7 ms at five of them. Not adopted |
+| No timeout | Exact for a delay, and not built. Both attempts keep the end of the audio before every long pause unsaved until the pause ends: recordings lack it meanwhile, and a crash of the node or a pause of over five minutes loses it. Pauses are far more common than such delays |
+
 ## A short pause of WHIP's audio needed two sender reports
 
 **Cause.** One report that contradicts its predecessor cannot be told from a bad one, so the fix of WRONG-29 waited for the next, and loosened a test from 11 s to 16.5 s.
@@ -95,8 +102,8 @@
 
 | Attempt | Result |
 |---|---|
-| Clear that flag in the node's response | Built in the test's relay. ffmpeg 5.1 with libsrt 1.5.1 then delivered 60 of 60 pictures in three runs, against 59. Not adopted: gosrt sets the flag unconditionally, so the node would need a fork of it, and gosrt's callers refuse a listener without the flag. A sender would also repeat all unacknowledged datagrams at each timeout, whose cost on a congested uplink was not measured |
-| Report the next sequence number as lost after a silence | Not built. gosrt has no call for it, and the number may never have been sent |
+| Clear that flag in the node's response | Built in the test's relay. ffmpeg 5.1 with libsrt 1.5.1 then delivered 60 of 60 pictures in three runs, against 59. Not adopted: gosrt sets the flag unconditionally, so the node would need a fork of it, and gosrt's callers refuse a listener without the flag. A sender also repeats all unacknowledged datagrams at each timeout: 383 of 1,180 against 64, with 5% loss and a round trip of 80 ms, in one run each |
+| Report the next sequence number as lost after 200 ms of silence | Built in a relay. It recovers the datagram (60 of 60 pictures), but libsrt breaks the connection if that number was never sent. An encoder that paused for 0.5 s then exited, with 31 of 104 pictures. Both encoders send the node the same datagrams until then |
 
 **Test.** `TestLostLastDatagramIsRetransmitted` is an expected failure.
 

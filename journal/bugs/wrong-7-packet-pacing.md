@@ -26,3 +26,10 @@ Four backlogs on uplinks of 0.99 to 1.02 times the bitrate now hold until the up
 **Tests.** `TestPauseOnAPathWithJitterIsFollowedOnceTheDelayStopsFalling`, `TestBacklogOnAnUplinkThatMatchesTheBitrateKeepsItsCaptureTimes`, `TestPauseIsFollowedOnAnUplinkWithLittleSpareCapacity`. Expected to fail: `TestPauseAndStallAreDistinguishedOnAnUplinkWithoutSpareCapacity`.
 
 [Pings](../rtmp-pings.md) have since resolved this for encoders that answer them, and that test is an ordinary one.
+
+**Further attempts at the two cases that remain.**
+
+| Attempt | Result |
+|---|---|
+| Ping a connection that is never idle after a step of its delay | `TestPauseIsFollowedOnAConnectionThatIsNeverIdle` passes, and `TestEncoderWithUnsentMediaGetsNoPing` fails. Their connections are the same until the response, so any rule fails one. That ping [loses media](loss-44-source-protocols.md), which is worse than a hold |
+| Ask the encoder's TCP, by keepalives or its round-trip time, which needs no answer from the encoder and resets nothing | Not built. Its kernel answers ahead of the send buffer, and a proxy answers in its stead, so the backlog in either is invisible |

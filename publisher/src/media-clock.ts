@@ -5,7 +5,7 @@ export const SAMPLE_RATE = 48000;
 export const BLOCK_SAMPLES = 1024;
 export const BLOCK_DURATION = (1000 * BLOCK_SAMPLES) / SAMPLE_RATE;
 /** A device delivers several blocks at once, so only the earliest of this many shows its clock. */
-const WINDOW_BLOCK_COUNT = 12;
+export const WINDOW_BLOCK_COUNT = 12;
 /** The largest correction after each window, which is 0.8% of it. */
 const MAX_SLEW = 2;
 /** A block that is this far from its expected time is no jitter. */

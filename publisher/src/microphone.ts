@@ -1,5 +1,5 @@
 // Reads an audio track as mono blocks of BLOCK_SAMPLES at SAMPLE_RATE.
-import { BLOCK_SAMPLES, DeviceClock, SAMPLE_RATE } from "./media-clock";
+import { BLOCK_DURATION, BLOCK_SAMPLES, DeviceClock, SAMPLE_RATE, WINDOW_BLOCK_COUNT } from "./media-clock";
 import { canProcessTracks, processTrack } from "./track-processor";
 
 /** Two seconds of Chromium's buffers, which wait while the page is busy. */
@@ -72,7 +72,31 @@ const WORKLET_SOURCE = `registerProcessor("blocks", class extends AudioWorkletPr
   }
 })`;
 
-/** The buffer between the track and the context has no timestamps, so its delay is an error of the capture times. */
+/** The lost time in ms that is worth a dropout. The phase of a device's callbacks varies by up to BLOCK_DURATION. */
+const MAX_LOST_TIME = 30;
+
+/** Measures the time in which an audio context has not rendered, and which it has not caught up. */
+export class StallDetector {
+  private blockCount = 0;
+  /** The least local time of sample 0: in the current window, and in the windows since the latest stall. */
+  private windowStart = Infinity;
+  private earliestStart = Infinity;
+
+  /** Reports whether the context has lost over MAX_LOST_TIME since the last such report. */
+  addBlock(endTime: number): boolean {
+    this.windowStart = Math.min(this.windowStart, endTime - ++this.blockCount * BLOCK_DURATION);
+    if (this.blockCount % WINDOW_BLOCK_COUNT !== 0) return false;
+    const hasStalled = this.windowStart - this.earliestStart > MAX_LOST_TIME;
+    this.earliestStart = hasStalled ? this.windowStart : Math.min(this.earliestStart, this.windowStart);
+    this.windowStart = Infinity;
+    return hasStalled;
+  }
+}
+
+/**
+ * The buffer between the track and the context has no timestamps, so its delay is an error of the capture times.
+ * It grows by the time that the context loses and never drains, so a new source node replaces it after a stall.
+ */
 async function readFromWorklet(track: MediaStreamTrack, signal: AbortSignal, onBlock: BlockHandler): Promise<void> {
   const context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
   signal.addEventListener("abort", () => void context.close());
@@ -83,12 +107,22 @@ async function readFromWorklet(track: MediaStreamTrack, signal: AbortSignal, onB
   await context.audioWorklet.addModule(workletUrl).finally(() => URL.revokeObjectURL(workletUrl));
   if (signal.aborted) return;
   const worklet = new AudioWorkletNode(context, "blocks", { channelCount: 1, channelCountMode: "explicit" });
-  worklet.port.onmessage = ({ data }: MessageEvent<{ samples: Float32Array; postedAt: number }>) =>
-    onBlock(data.samples, performance.now() - Math.max(Date.now() - data.postedAt, 0));
+  const connectSource = () => {
+    const connected = context.createMediaStreamSource(new MediaStream([track]));
+    connected.connect(worklet);
+    return connected;
+  };
+  const stalls = new StallDetector();
+  let source = connectSource();
+  worklet.port.onmessage = ({ data }: MessageEvent<{ samples: Float32Array; postedAt: number }>) => {
+    const endTime = performance.now() - Math.max(Date.now() - data.postedAt, 0);
+    onBlock(data.samples, endTime);
+    if (stalls.addBlock(endTime) && !signal.aborted) {
+      source.disconnect();
+      source = connectSource();
+    }
+  };
   // The worklet's output is silent. Only a node that reaches the destination is sure to run.
-  context
-    .createMediaStreamSource(new MediaStream([track]))
-    .connect(worklet)
-    .connect(context.destination);
+  worklet.connect(context.destination);
   resumeContext();
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BLOCK_DURATION, BLOCK_SAMPLES, SAMPLE_RATE } from "../src/media-clock";
-import { BlockAssembler } from "../src/microphone";
+import { BlockAssembler, StallDetector } from "../src/microphone";
 
 for (const [sampleRate, tolerance] of [
   [48000, 1e-7],
@@ -27,3 +27,29 @@ for (const [sampleRate, tolerance] of [
     assert.ok(blockCount >= 93);
   });
 }
+
+/** Returns the stalls in 1,000 blocks of a context that renders every callbackInterval, and getDelay late. */
+function countStalls(callbackInterval: number, getDelay: (time: number) => number): number {
+  const detector = new StallDetector();
+  return Array.from({ length: 1000 }, (_, index) => {
+    const renderedAt = Math.ceil(((index + 1) * BLOCK_DURATION) / callbackInterval) * callbackInterval;
+    return detector.addBlock(renderedAt + getDelay(renderedAt));
+  }).filter(Boolean).length;
+}
+
+test("only time that a context has not caught up is a stall", () => {
+  for (const callbackInterval of [2.7, 10, 21, 42, 85]) {
+    const delays = [
+      () => 0,
+      (time: number) => (time > 5000 ? Math.max(5200 - time, 0) : 0),
+      (time: number) => (time > 5000 ? 100 : 0),
+    ];
+    const counts = delays.map((getDelay) => countStalls(callbackInterval, getDelay));
+    assert.deepEqual(counts, [0, 0, 1], `callbacks every ${callbackInterval} ms`);
+  }
+});
+
+test("short stalls add up", () => {
+  const getDelay = (time: number) => 11 * Math.floor(time / 5000);
+  assert.equal(countStalls(2.7, getDelay), 1);
+});

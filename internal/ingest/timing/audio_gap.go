@@ -5,6 +5,8 @@ import "time"
 const (
 	// minGapFrames is the error, in frames, from which audio follows a gap without waiting for a run of errors.
 	minGapFrames = 2.5
+	// So it does a gap of exactGapFrames after timestamps without jitter. One missing frame leaves the tracks under a picture apart.
+	exactGapFrames = 2
 	// gapTimeout limits the wait for the frame after one that seems to end a gap.
 	gapTimeout = 100 * time.Millisecond
 )
@@ -51,7 +53,9 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 	}
 	limit := s.findGapLimit(audio, frame)
 	s.revertStep(audio, frame, limit)
-	if size := findError(); isFirst && s.capture.hasUplink || size > minGap+max(findMedian(clock.usualErrors), 0) && size < 2*limit.support && limit.allowsGap(size) && !clock.scatter.explains(size) {
+	size := findError()
+	isGap := size > minGap+max(findMedian(clock.usualErrors), 0) || (size-exactGapFrames*frame.Duration).Abs() <= timestampTolerance && clock.isExact()
+	if isFirst && s.capture.hasUplink || isGap && size < 2*limit.support && limit.allowsGap(size) && !clock.scatter.explains(size) {
 		*gap = audioGap{held: append(gap.held, frame), firstError: size, lastError: size, isStart: isFirst}
 		return
 	}

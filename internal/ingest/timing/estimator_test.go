@@ -2,6 +2,7 @@ package timing
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -302,9 +303,40 @@ func TestMissingAudioFramesAreNotTakenForJitter(t *testing.T) {
 }
 
 func TestTracksAreAtMostOneFrameApartWithHalfOfTheAudioMissing(t *testing.T) {
+	requireAlignedWithMissingAudio(t, func(number int) bool { return number%4 > 1 })
+}
+
+func TestTracksAreAtMostOneFrameApartWithAudioThatJittersAndIsMissing(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
-		requireAlignedWithMissingAudio(t, func(number int) bool { return number%4 > 1 })
+		const jitter = 30 * time.Millisecond
+		show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, isAudioMissing: func(number int) bool { return number%10 == 9 }, random: rand.New(rand.NewPCG(0, 0))}
+		frames := show.run(t, func(track media.Track, _ int, _ time.Duration) time.Duration {
+			if track == media.TrackAudio {
+				return show.drawBetween(-jitter, jitter)
+			}
+			return 0
+		})
+		requireAligned(t, frames, time.Second, show.videoInterval)
 	})
+}
+
+// The encoder stamps each frame when it leaves, and its input comes in buffers of several frames.
+func TestAudioThatIsStampedInBunchesKeepsItsFramesAndItsTimes(t *testing.T) {
+	for bunchSize := 2; bunchSize <= 6; bunchSize++ {
+		for _, distance := range []time.Duration{time.Millisecond, 2 * time.Millisecond} {
+			t.Run(fmt.Sprint(bunchSize, " frames ", distance, " apart"), func(t *testing.T) {
+				show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, random: rand.New(rand.NewPCG(0, 0))}
+				frames := show.run(t, func(track media.Track, number int, _ time.Duration) time.Duration {
+					if track == media.TrackAudio {
+						return time.Duration(number%bunchSize) * (distance - audioInterval)
+					}
+					return 0
+				})
+				requireAligned(t, frames, 0, 5*time.Millisecond)
+				require.Zero(t, countSurplus(frames))
+			})
+		}
+	}
 }
 
 func TestTracksAreAtMostOneFrameApartAfterAStepOf40Milliseconds(t *testing.T) {

@@ -42,5 +42,14 @@ func TestAudioKeepsItsTimesThroughAShortPauseWithoutAReport(t *testing.T) {
 }
 
 func TestAudioKeepsItsTimesThroughAPathDelayBetweenTwoPictures(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) { checkAudioTimes(t, time.Second, 0, 800*time.Millisecond) })
+	checkAudioTimes(t, time.Second, 0, 800*time.Millisecond)
+}
+
+func TestAudioKeepsItsTimesThroughAPauseOrAPathDelayAtAnyFrameRate(t *testing.T) {
+	for _, videoInterval := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, duration := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+			checkAudioTimes(t, videoInterval, duration, 0)
+			checkAudioTimes(t, videoInterval, 0, duration)
+		}
+	}
 }

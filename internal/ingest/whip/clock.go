@@ -45,6 +45,8 @@ type trackClock struct {
 	// frames are the recent ones, the oldest first. The last heldCount of them may follow a pause.
 	frames    []timedFrame
 	heldCount int
+	// interval is the media time between the two latest released frames.
+	interval time.Duration
 	// startedAt is when the first frame arrived, and advancedAt when the timestamp last changed.
 	startedAt, advancedAt time.Duration
 	// usualDelay is the smallest delay of the recent frames that are not held, and minDelay the smallest of all.
@@ -145,7 +147,7 @@ func (c *trackClock) releaseFrames() (decodeTimes []time.Duration) {
 		if index > 0 {
 			progress = max(frame.mediaTime-c.frames[index-1].mediaTime, 0)
 		}
-		c.minDelay = min(frame.getDelay(), c.minDelay+progress/driftDivisor)
+		c.minDelay, c.interval = min(frame.getDelay(), c.minDelay+progress/driftDivisor), progress
 		decodeTimes = append(decodeTimes, c.alignFrame(frame, progress, index == 0))
 	}
 	oldest := c.getLatestFrame().arrivedAt - historyDuration

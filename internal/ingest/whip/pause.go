@@ -14,7 +14,7 @@ const (
 	minAudioPause = 200 * time.Millisecond
 	// steadyWindow is the media time for which the delay must be steady.
 	steadyWindow = 200 * time.Millisecond
-	// peerTimeout is the media time for which held frames wait for a frame of another track.
+	// peerTimeout is the media time for which held frames wait for a frame of another track, unless that has a lower frame rate.
 	peerTimeout = 500 * time.Millisecond
 	// maxHoldDuration of media, or maxHeldCount frames, end the wait on a link with more jitter. The second half then decides.
 	maxHoldDuration = 2 * time.Second
@@ -49,11 +49,22 @@ func (c *trackClock) resolvePause() bool {
 	start := slices.IndexFunc(held, func(f timedFrame) bool { return f.mediaTime > latest.mediaTime-window }) - 1
 	if start < 0 || !isSteady(held[start:]) {
 		return isFinal
-	} else if _, isMeasured := c.measureSharedDelay(held[0].arrivedAt); !isMeasured && duration < peerTimeout {
+	} else if _, isMeasured := c.measureSharedDelay(held[0].arrivedAt); !isMeasured && duration < c.findPeerTimeout() {
 		return isFinal
 	}
 	c.skipPause(held[start:])
 	return true
+}
+
+// findPeerTimeout covers the frame interval of each other track that can send a frame within maxHoldDuration.
+func (c *trackClock) findPeerTimeout() time.Duration {
+	timeout := peerTimeout
+	for peer := range c.peerDelays {
+		if peer.interval <= maxHoldDuration {
+			timeout = max(timeout, peer.interval+steadyWindow)
+		}
+	}
+	return timeout
 }
 
 // endHold decides with the frames that have arrived.
