@@ -310,7 +310,8 @@ func (e *exchange) finishAdaptivePoll(output *httpserver.Output, now time.Time) 
 		return true // A near viewer may have acknowledged this by the next Poll, which follows at once.
 	}
 	isLimited := controller.IsProbing() || e.isWindowFull(output) || controller.IsConstrained(elapsed) && (adaptive.hasBytesInFlight || output.Size() > 0)
-	if controller.IsJoining() || isLimited && !e.isStreaming(now) {
+	// Without video, the chunks of audio are too far apart for the padding to reach a probe's bitrate.
+	if controller.IsJoining() || isLimited && !e.isStreaming(now) || controller.IsProbing() && !adaptive.absenceStart.IsZero() {
 		e.service.sampler.wait(output)
 		return true
 	}
