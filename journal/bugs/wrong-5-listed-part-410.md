@@ -8,7 +8,7 @@
 
 **Fix.** A join gets the whole window of entries and audio unless the link sheds live video. An index that the edge never received answers 503 until it must have expired.
 
-**Alternatives and limits.** Over a link that sheds live video the window stays short, because old audio would delay live audio. Those parts are then unavailable at that site.
+**Alternatives and limits.** Over a link that sheds live video the window stays short, because old audio would delay live audio. The edge then [reads those parts on request](live-29-parts-before-a-short-window.md).
 
 **Cost.** Up to 5 s more audio for each cold join over a busy link.
 

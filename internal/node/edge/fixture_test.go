@@ -85,6 +85,9 @@ type fixture struct {
 	isViewerSampleManual atomic.Bool
 	// showStatus is the answer of the channel's origin, which is unreachable while it is nil.
 	showStatus atomic.Pointer[ingest.ShowStatus]
+	// savedRecords has the payloads that the replicas return, by the index that follows their segment.
+	savedRecords     sync.Map
+	segmentReadCount atomic.Int64
 	// partPadding is added to each video part.
 	partPadding int
 }
@@ -109,6 +112,7 @@ func startEdge(t testing.TB, testCluster *servicetest.Cluster, name string) *fix
 	require.NoError(t, err)
 	f.service.now = func() time.Time { return time.Unix(0, f.clock.Load()) }
 	f.service.coalescingTimeout, f.service.getShowStatus = 0, f.getShowStatus
+	f.service.readPrecedingSegment = f.readPrecedingSegment
 	f.timeline = mediatest.NewTimeline(f.service.now().Add(-pipelineDelay))
 	listener, err := node.Listen(node.Self.HTTPURL)
 	require.NoError(t, err)
@@ -136,6 +140,14 @@ func (f *fixture) getShowStatus(context.Context, *service.Environment, string) (
 		return *status, nil
 	}
 	return ingest.ShowStatus{}, context.DeadlineExceeded
+}
+
+func (f *fixture) readPrecedingSegment(_ context.Context, _ *service.Environment, key media.PartKey) ([][]byte, error) {
+	f.segmentReadCount.Add(1)
+	stored, _ := f.savedRecords.Load(key.Index)
+	payloads, _ := stored.([][]byte)
+	err, _ := stored.(error)
+	return payloads, err
 }
 
 func (f *fixture) openChannel() *channel {

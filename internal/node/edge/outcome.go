@@ -58,6 +58,8 @@ func (c *channel) decideOutcomes(track media.Track, now time.Time, wakeup *alarm
 		previous := uint32(outcomeVideo)
 		if c.next.continuesAt(position) {
 			previous = c.next.window[position-1].tracks[track].outcome.Load()
+		} else if preceding := slot.preceding.slots.Load(); preceding != nil && len(*preceding) > 0 {
+			previous = outcomeSlate
 		}
 		isOverdue := func() bool { return wakeup.isDue(time.Unix(0, state.deadline.Load()), now) }
 		outcome := c.decideOwnOutcome(track, slot, previous, isOverdue)

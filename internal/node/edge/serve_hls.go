@@ -125,7 +125,7 @@ func (e *exchange) pollPart(output *httpserver.Output, current *view, now time.T
 		e.continuity.recordWait(e.startTime)
 		return e.waitForNewer(output, current, position > 0 && e.number <= current.newest().entry.Index+maxPartsAhead, now)
 	case !found:
-		return e.explainMissing(current.window[position], now)
+		return e.pollMissing(output, current, current.window[position], now)
 	}
 	return e.pollSlots(output, current, current.window[position:position+1], now)
 }
@@ -139,7 +139,9 @@ func (e *exchange) pollSegment(output *httpserver.Output, current *view, now tim
 	switch {
 	case end == len(current.window) && (!found || !current.endsSegment(current.newest())):
 		return e.waitForNewer(output, current, end > 0 && e.number <= current.newest().entry.Segment+maxSegmentsAhead, now)
-	case !found || current.window[start].entry.PartInSegment != 0 || !current.endsSegment(current.window[end-1]) && !current.continuesAt(end):
+	case !found:
+		return e.pollMissing(output, current, current.window[start], now)
+	case current.window[start].entry.PartInSegment != 0 || !current.endsSegment(current.window[end-1]) && !current.continuesAt(end):
 		return e.explainMissing(current.window[start], now)
 	}
 	return e.pollSlots(output, current, current.window[start:end], now)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sobel-market/livedge/internal/control/auth"
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -26,6 +27,7 @@ import (
 	"github.com/sobel-market/livedge/internal/node/feed"
 	"github.com/sobel-market/livedge/internal/node/ingest"
 	"github.com/sobel-market/livedge/internal/node/planclient"
+	"github.com/sobel-market/livedge/internal/node/replica"
 	"github.com/sobel-market/livedge/internal/node/service"
 	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/protocol/hls"
@@ -94,6 +96,9 @@ type Service struct {
 	// listEventEntries asks the replicas of a channel.
 	listEventEntries   func(ctx context.Context, env *service.Environment, channel string, start time.Time) ([]media.IndexEntry, error)
 	eventReadSemaphore chan struct{}
+	// readPrecedingSegment asks the replicas of a channel.
+	readPrecedingSegment func(ctx context.Context, env *service.Environment, key media.PartKey) ([][]byte, error)
+	segmentReadSemaphore *semaphore.Weighted
 	// healthyCMSD and degradedCMSD are the values of CMSD-Dynamic (CTA-5006).
 	healthyCMSD, degradedCMSD *httpserver.Field
 	// coalescingTimeout is 0 if SafeguardWriteCoalescing is disabled.
@@ -179,6 +184,7 @@ func newService(env *service.Environment, source source, plans *planclient.Clien
 		channels:        map[string]*channel{},
 		getShowStatus:   ingest.GetShowStatus, showCheckSemaphore: make(chan struct{}, maxConcurrentShowChecks),
 		listEventEntries: ingest.ListEventEntries, eventReadSemaphore: make(chan struct{}, maxConcurrentEventReads),
+		readPrecedingSegment: replica.ReadPrecedingSegment, segmentReadSemaphore: semaphore.NewWeighted(maxConcurrentSegmentReads),
 	}
 	s.takePeriodicViewerSample = s.takeViewerSample
 	if !env.Config.Testing.IsDisabled(SafeguardWriteCoalescing) {

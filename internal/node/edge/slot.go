@@ -26,6 +26,7 @@ type slot struct {
 	entryMessage []byte
 	formats      *formats
 	tracks       [media.TrackCount]slotTrack
+	preceding    precedingSegment
 }
 
 // slotTrack is one track of a slot.

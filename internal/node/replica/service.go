@@ -184,6 +184,7 @@ func newService(env *service.Environment, registry Registry, shardCount int) (*S
 	env.Admin.HandleFunc("GET /debug/origins", s.handleOrigins)
 	env.Admin.HandleFunc("GET /debug/origin-starts", s.handleOriginStarts)
 	s.serveReads()
+	transport.ServeBytes(env.Transport, precedingSegmentMethod, s.handlePrecedingSegment)
 	s.serveSilenceChecks()
 	s.serveRetentionChecks()
 	env.Transport.SetQueueDelaySource(s.measureQueueDelay)

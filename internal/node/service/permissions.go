@@ -36,6 +36,7 @@ var Permissions = transport.Permissions{
 		"replica.read.v1":            apiRoles,
 		"replica.range.v1":           apiRoles,
 		"replica.has_late_media.v1":  apiRoles,
+		"replica.read_segment.v1":    mediaRoles,
 		"replica.is_silent":          regionalRoles,
 		"replica.has_expired.v1":     regionalRoles,
 		"replica.get_cutoff.v1":      regionalRoles,
