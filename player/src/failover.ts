@@ -17,7 +17,6 @@ const MAX_GRACE = 300;
 const REJECTION_TIMEOUT = 10_000;
 const MIN_JOIN_INTERVAL = 100;
 const MAX_JOIN_INTERVAL = 1000;
-const SHOW_SPREAD_TIME = 300;
 
 /** Returns from 1 to 1.5 times duration. spread is in [0, 1). */
 export function addJitter(duration: number, spread = Math.random()): number {
@@ -176,7 +175,7 @@ export class Joiner {
     return firstAnswer === "rejected" && outcomes.every((outcome) => outcome === "rejected" || outcome === "failed");
   }
 
-  /** Returns the wait before the next attempt, or 0 if the viewer plays this attempt's session. */
+  /** Returns the wait before the next attempt. The viewer plays the session of a live attempt, unless this changes edgeUrl. */
   observe(attempt: Attempt): number {
     const { outcome, duration } = attempt;
     this.#elapsed += this.#delay + duration;
@@ -189,9 +188,9 @@ export class Joiner {
   #planNextAttempt({ outcome, duration, retryAfter = 0, alternate }: Attempt): number {
     const urls = this.#edgeUrls;
     if (outcome === "live") {
-      if (this.#index <= this.#waitIndex || this.#hasReturned) return 0;
-      [this.#index, this.#hasReturned] = [this.#waitIndex, true];
-      return SHOW_SPREAD_TIME;
+      // The show may have started since the preferred edge was last asked. That edge holds the request until the show reaches it.
+      if (this.#index > this.#waitIndex && !this.#hasReturned) [this.#index, this.#hasReturned] = [this.#waitIndex, true];
+      return 0;
     }
     if (outcome === "refused") return addJitter(Math.max(retryAfter, MAX_JOIN_INTERVAL), this.spread);
     if (outcome === "offline") this.#waitIndex = Math.min(this.#waitIndex, this.#index);

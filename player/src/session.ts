@@ -136,9 +136,10 @@ export async function joinChannel(
         if (error.status === 503 || error.status === 410) onWaiting(error.status === 503 ? "refused" : "offline", joiner.edgeUrl);
       }
     }
+    const { edgeUrl } = joiner;
     const delay = joiner.observe({ ...attempt, duration: performance.now() - requested });
     if (rejection && joiner.isRejected) throw rejection;
-    if (delay === 0 && session?.position) return { ...session, position: session.position };
+    if (session?.position && joiner.edgeUrl === edgeUrl) return { ...session, position: session.position };
     await sleep(delay);
   }
 }

@@ -11,8 +11,6 @@ const (
 	// maxJoinInterval each time that every edge has been tried.
 	minJoinInterval = 100 * time.Millisecond
 	maxJoinInterval = time.Second
-	// showSpreadTime lets a show that has just started at one edge reach the others.
-	showSpreadTime = 300 * time.Millisecond
 	// rejectionTimeout lets a playing viewer try its other edges, and a waiting one await the return of its own.
 	rejectionTimeout = 10 * time.Second
 )
@@ -109,9 +107,9 @@ func (j *Joiner) planNextAttempt(attempt Attempt) (delay time.Duration, isAccept
 		if j.waitIndex < 0 || j.index <= j.waitIndex || j.hasReturned {
 			return 0, true
 		}
-		// The show may have started since the preferred edge was last asked.
+		// The show may have started since the preferred edge was last asked. That edge holds the request until the show reaches it.
 		j.index, j.hasReturned = j.waitIndex, true
-		return showSpreadTime, false
+		return 0, false
 	case OutcomeRefused:
 		// That edge knows where there is capacity. Asking others would take what they reserve for their own viewers.
 		return addJitter(max(attempt.RetryAfter, maxJoinInterval), j.spread), false
