@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/control/config"
+	"github.com/sobel-market/livedge/internal/media"
 )
 
 func TestPrecedingSegmentIsReadOnlyWhileItIsLive(t *testing.T) {
