@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -58,6 +59,8 @@ var (
 type Reader struct {
 	env      *service.Environment
 	registry Registry
+	// retentions has a time.Duration for each node that has answered a rangeRequest.
+	retentions sync.Map
 }
 
 // NewReader returns a Reader that works on a node of any role.
@@ -171,8 +174,9 @@ func (r *Reader) listHolders(set *cluster.ReplicaSet) []string {
 	return holders
 }
 
-// readAnswer is a decoded response of readMethod. The zero value stands for a failed call.
+// readAnswer is a decoded response of readMethod. That of a failed call has only the name of its node.
 type readAnswer struct {
+	name     string
 	state    replication.SlotState
 	version  uint64
 	payloads [][]byte
@@ -193,12 +197,12 @@ func (r *Reader) askReplica(ctx context.Context, name string, request readReques
 		response, err = transport.CallBytes(ctx, r.env.Transport, name, readMethod, request.body)
 	}
 	reader := wire.NewReader(response)
-	answer := readAnswer{state: replication.SlotState(reader.ReadUint8()), version: reader.ReadUvarint()}
+	answer := readAnswer{name: name, state: replication.SlotState(reader.ReadUint8()), version: reader.ReadUvarint()}
 	for reader.Len() > 0 {
 		answer.payloads = append(answer.payloads, reader.ReadBytes())
 	}
 	if err != nil || reader.Err() != nil {
-		return readAnswer{}
+		return readAnswer{name: name}
 	}
 	return answer
 }
@@ -227,16 +231,21 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 	expiredCounts, isRemoved := map[uint64]int{}, false
 	var unsaved, provisional [][]byte
 	isUnproven, isLostOrExpired, isWithheld := false, false, false
-	for answeredCount := 0; answeredCount < len(holders); askUpTo(len(holders)) {
+	for pending := slices.Clone(holders); len(pending) > 0; askUpTo(len(holders)) {
 		select {
 		case <-hedge:
 			if provisional != nil {
 				return reportProvisional(ctx, provisional), nil
+			} else if isRemoved && r.hasLongerRetention(pending, holders) {
+				hedge = time.After(readRetryInterval)
 			} else if isRemoved {
 				return nil, ErrRemoved
 			}
 		case answer := <-answers:
-			answeredCount++
+			if ctx.Err() != nil && isRemoved {
+				return nil, ErrUnknown
+			}
+			pending = slices.DeleteFunc(pending, func(name string) bool { return name == answer.name })
 			if answer.state == slotUnsaved {
 				unsaved, answer.state = answer.payloads, replication.SlotLost
 			} else if answer.state == slotProvisional && provisional == nil {
@@ -266,7 +275,7 @@ func (r *Reader) askReplicas(ctx context.Context, set *cluster.ReplicaSet, reque
 				return nil, ErrLost
 			} else if absentCounts[answer.version] == 2 {
 				return nil, ErrAbsent
-			} else if expiredCounts[answer.version] == 2 {
+			} else if expiredCounts[answer.version] == 2 && !r.hasLongerRetention(pending, holders) {
 				return nil, ErrRemoved
 			} else if absentCounts[answer.version]+expiredCounts[answer.version] == 2 {
 				// One replica's retention does not decide, so the last replica has hedgeDelay more to answer.

@@ -28,7 +28,9 @@ func (r *Reader) ScanIndex(ctx context.Context, channelID string, from, to time.
 				continue
 			}
 			openEnds, _ := ctx.Value(openEndsKey{}).(*[]uint32)
-			span, err := r.findOpenRange(ctx, channel, &set, from, func(answers []*indexRange) bool {
+			request := newRangeRequest(channel, &set, from)
+			request.needsOldestEntries = openEnds == nil
+			span, err := r.findOpenRange(ctx, channel, &set, request, func(answers []*indexRange) bool {
 				return hasEntryAfter(answers, to) || openEnds != nil && position+1 < len(sets) && len(answers) > 1
 			})
 			if err != nil {
@@ -103,7 +105,11 @@ func (r *Reader) findFirstRetained(ctx context.Context, removed media.PartKey, e
 // findRange returns a range with every saved entry from the time from on. It needs
 // the answers of two replicas of one version that know their history, or of all replicas.
 func (r *Reader) findRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) (indexRange, error) {
-	return r.findOpenRange(ctx, channel, set, from, needsQuorum)
+	return r.findOpenRange(ctx, channel, set, newRangeRequest(channel, set, from), needsQuorum)
+}
+
+func newRangeRequest(channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time) rangeRequest {
+	return rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
 }
 
 // rangeCondition reports whether answers suffice without a quorum.
@@ -112,9 +118,8 @@ type rangeCondition func(answers []*indexRange) bool
 func needsQuorum([]*indexRange) bool { return false }
 
 // findOpenRange is findRange, but returns a range with an open end if the answers only meet isSufficient.
-func (r *Reader) findOpenRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, from time.Time, isSufficient rangeCondition) (indexRange, error) {
+func (r *Reader) findOpenRange(ctx context.Context, channel *cluster.Channel, set *cluster.ReplicaSet, request rangeRequest, isSufficient rangeCondition) (indexRange, error) {
 	holders := r.listHolders(set)
-	request := rangeRequest{Channel: channel.ID, Generation: set.Generation, UnixMilliseconds: from.Add(-captureTimeSlack).UnixMilli()}
 	answers := r.fetchRangesOfOneVersion(ctx, holders, request, isSufficient)
 	union, hasEveryAnswer := indexRange{First: math.MaxUint64}, len(answers) == len(holders)
 	for _, answer := range answers {
@@ -186,7 +191,7 @@ func (r *Reader) fetchRangesOfOneVersion(ctx context.Context, holders []string, 
 	}
 }
 
-// fetchRanges returns the answers of holders. Once it has a quorum, it waits hedgeDelay for the others.
+// fetchRanges returns the answers of holders. Once it has a quorum, it waits hedgeDelay for the others, or rangeTimeout if they may retain more.
 // It waits for no silent node once it has a quorum, or the answers meet isSufficient.
 func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rangeRequest, isSufficient rangeCondition) (answers []*indexRange) {
 	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
@@ -207,7 +212,7 @@ func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rang
 	}
 	var hedge <-chan time.Time
 	for slices.ContainsFunc(awaited, isAwaited) {
-		if hedge == nil && hasQuorum(answers, (*indexRange).knowsHistory) {
+		if hedge == nil && hasQuorum(answers, (*indexRange).knowsHistory) && (!request.needsOldestEntries || !r.mayOmitExpiredEntries(request, answers)) {
 			hedge = time.After(hedgeDelay)
 		}
 		select {
@@ -217,6 +222,7 @@ func (r *Reader) fetchRanges(ctx context.Context, holders []string, request rang
 		case received := <-results:
 			if awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == received.name }); received.answer != nil {
 				answers = append(answers, received.answer)
+				r.retentions.Store(received.name, received.answer.Retention)
 			}
 		}
 	}

@@ -37,6 +37,8 @@ type rangeRequest struct {
 	Channel          string `json:"channel"`
 	Generation       uint32 `json:"generation"`
 	UnixMilliseconds int64  `json:"unix_ms"`
+	// needsOldestEntries makes the caller wait for a slow replica that may retain more than the others.
+	needsOldestEntries bool
 }
 
 // indexRange spans the entries that a replica holds from the requested time on.
