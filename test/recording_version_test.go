@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sobel-market/livedge/client"
 	"github.com/sobel-market/livedge/internal/control/cluster"
@@ -22,7 +23,6 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 	"github.com/sobel-market/livedge/internal/testbed/host"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/launcher"
 )
 
@@ -38,14 +38,30 @@ func (c *apiClient) waitForManifest(request string, matches func(recording.Manif
 	return manifest
 }
 
+// advanceClusterTime steps the clocks of nodes by 10 minutes, and waits until cluster time has followed.
+func advanceClusterTime(t *testing.T, nodes []launcher.Node) {
+	for _, node := range nodes {
+		admin := launcher.Description{APIURL: node.AdminURL}
+		require.NoError(t, admin.CallAPI(t.Context(), http.MethodPost, "/debug/faults/clock", map[string]int64{"step_ms": (10 * time.Minute).Milliseconds()}, nil))
+	}
+	for _, node := range nodes {
+		waitUntil(t, time.Minute, func() error {
+			if offset := readClockOffset(t, node); math.Abs(offset) > 1 {
+				return fmt.Errorf("node %s has the clock offset %.0f s", node.Name, offset)
+			}
+			return nil
+		})
+	}
+}
+
 // lostOrigin is the node that endShowWithAbsentParts kills.
 const lostOrigin = "east-regional-0"
 
 // endShowWithAbsentParts runs a show in channel "shop" whose video only lostOrigin has, and moves cluster time
 // 10 minutes past its end. It returns the query of a range that has the show.
-func endShowWithAbsentParts(t *testing.T) (_ *apiClient, _ launcher.Channel, query string) {
+func endShowWithAbsentParts(t *testing.T, archive string) (_ *apiClient, _ launcher.Channel, query string) {
 	followers := []string{"west-regional-0", "north-regional-0"}
-	api := newAPIClient(t, startCluster(t, launcher.Options{ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 10 * time.Second }}))
+	api := newAPIClient(t, startCluster(t, launcher.Options{Archive: archive, ConfigureNode: func(_ cluster.Node, node *config.Node) { node.ReconnectWindow = 10 * time.Second }}))
 	for _, name := range followers {
 		api.fillDisk(name)
 	}
@@ -68,24 +84,13 @@ func endShowWithAbsentParts(t *testing.T) (_ *apiClient, _ launcher.Channel, que
 		callAdmin(node, "disk", map[string]int64{})
 	}
 	api.waitForShowState("shop", "ended")
-	survivors := slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == lostOrigin })
-	for _, node := range survivors {
-		callAdmin(node, "clock", map[string]int64{"step_ms": (10 * time.Minute).Milliseconds()})
-	}
-	for _, node := range survivors {
-		waitUntil(t, time.Minute, func() error {
-			if offset := readClockOffset(t, node); math.Abs(offset) > 1 {
-				return fmt.Errorf("node %s has the clock offset %.0f s", node.Name, offset)
-			}
-			return nil
-		})
-	}
+	advanceClusterTime(t, slices.DeleteFunc(slices.Clone(api.Nodes), func(node launcher.Node) bool { return node.Name == lostOrigin }))
 	return api, channel, query
 }
 
 func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 	t.Parallel()
-	api, channel, query := endShowWithAbsentParts(t)
+	api, channel, query := endShowWithAbsentParts(t, "")
 	const path = "GET /v1/channels/shop/recording."
 	final := api.waitForManifest(path+"json"+query, func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
 	require.NotEmpty(t, final.AbsentParts)
@@ -109,18 +114,40 @@ func TestRecordingDoesNotChangeWhenALostNodeSuppliesAPart(t *testing.T) {
 	})
 }
 
+// The channel's record has room for about 200 versions.
+func TestEveryFinalRangeOfAnArchivedChannelKeepsItsChecksum(t *testing.T) {
+	t.Parallel()
+	api, _, query := endShowWithAbsentParts(t, "file://"+t.TempDir())
+	const path = "GET /v1/channels/shop/recording.json"
+	exportRanges := func(matches func(recording.Manifest) bool) (checksums [260]string) {
+		var exports errgroup.Group
+		exports.SetLimit(20)
+		for index := range checksums {
+			exports.Go(func() error {
+				checksums[index] = api.waitForManifest(path+query+"&from="+time.Unix(int64(1+index), 0).UTC().Format(time.RFC3339), matches).SHA256
+				return nil
+			})
+		}
+		require.NoError(t, exports.Wait())
+		return checksums
+	}
+	expected := exportRanges(func(manifest recording.Manifest) bool { return !manifest.IsProvisional })
+	require.NoError(t, api.Restart(t.Context(), lostOrigin, ""))
+	api.waitForManifest(path+query+"&absent_parts=none", func(manifest recording.Manifest) bool { return manifest.SHA256 != expected[0] })
+	require.Equal(t, expected, exportRanges(func(recording.Manifest) bool { return true }))
+}
+
 func TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain(t *testing.T) {
 	t.Parallel()
 	requireNoArchivedFrameIsSavedAgain(t, 8*time.Second, func(string) {})
 }
 
 func TestReplicaThatReturnsDuringAnOutageOfTheArchiveSavesNoArchivedFrameAgain(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) {
-		requireNoArchivedFrameIsSavedAgain(t, 45*time.Second, func(archiveDirectory string) {
-			// A link to itself makes each read fail, and no file absent.
-			require.NoError(t, os.Rename(archiveDirectory, filepath.Join(t.TempDir(), "archive")))
-			require.NoError(t, os.Symlink(archiveDirectory, archiveDirectory))
-		})
+	t.Parallel()
+	requireNoArchivedFrameIsSavedAgain(t, 45*time.Second, func(archiveDirectory string) {
+		// A link to itself makes each read fail, and no file absent.
+		require.NoError(t, os.Rename(archiveDirectory, filepath.Join(t.TempDir(), "archive")))
+		require.NoError(t, os.Symlink(archiveDirectory, archiveDirectory))
 	})
 }
 

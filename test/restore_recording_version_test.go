@@ -19,8 +19,8 @@ import (
 )
 
 // requireFinalRecordingSurvivesARestore restores a backup from before the recording's first export. The lost origin returns with the other nodes.
-func requireFinalRecordingSurvivesARestore(t *testing.T, keepsDirectories bool) {
-	api, _, query := endShowWithAbsentParts(t)
+func requireFinalRecordingSurvivesARestore(t *testing.T, keepsDirectories bool, archive string) {
+	api, _, query := endShowWithAbsentParts(t, archive)
 	backupDirectory := t.TempDir()
 	for _, node := range api.WithRole(cluster.RoleRegistry) {
 		if status, _ := api.findNodeStatus(node.Name); status.RegistryLeader {
@@ -49,7 +49,11 @@ func requireFinalRecordingSurvivesARestore(t *testing.T, keepsDirectories bool) 
 	}
 	output, err := exec.Command(getBinary(t), "restore", filepath.Join(backupDirectory, "registry.log"), "--state-dir", api.StateDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	api = newAPIClient(t, startCluster(t, launcher.Options{StateDirectory: api.StateDirectory}))
+	api = newAPIClient(t, startCluster(t, launcher.Options{StateDirectory: api.StateDirectory, Archive: archive}))
+	if archive != "" {
+		// The new processes lack the clock step, without which the range is not over.
+		advanceClusterTime(t, api.Nodes)
+	}
 	api.waitForManifest(request+"&absent_parts=none", func(manifest recording.Manifest) bool { return len(manifest.Parts) > len(final.Parts) })
 	restored := api.waitForManifest(request, func(recording.Manifest) bool { return true })
 	require.Equal(t, final.SHA256, restored.SHA256, "absent_parts %q and %q, gaps %v and %v", final.AbsentParts, restored.AbsentParts, final.Gaps, restored.Gaps)
@@ -57,9 +61,14 @@ func requireFinalRecordingSurvivesARestore(t *testing.T, keepsDirectories bool) 
 
 func TestFinalRecordingSurvivesARestoreWithARegionalDirectory(t *testing.T) {
 	t.Parallel()
-	requireFinalRecordingSurvivesARestore(t, true)
+	requireFinalRecordingSurvivesARestore(t, true, "")
+}
+
+func TestFinalRecordingSurvivesARestoreWithAnArchive(t *testing.T) {
+	t.Parallel()
+	requireFinalRecordingSurvivesARestore(t, false, "file://"+t.TempDir())
 }
 
 func TestFinalRecordingSurvivesARestoreWithoutARegionalDirectory(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) { requireFinalRecordingSurvivesARestore(t, false) })
+	knownbug.ExpectFailure(t, "WRONG-34", func(t *testing.T) { requireFinalRecordingSurvivesARestore(t, false, "") })
 }

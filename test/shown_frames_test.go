@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -181,8 +182,13 @@ func TestShownFramesAreRecordedWhenAHostFollowsALongOutage(t *testing.T) {
 	})
 	startHost(t, s.Cluster, s.channel, useLowBitrates)
 	s.waitForShowState("auction", "live")
+	s.waitForRecordedAudio(t, "?to="+rangeEnd, killedAt)
+}
+
+// waitForRecordedAudio requires that the recording with query gets each audio frame from before killedAt that the viewer got.
+func (s *streamedShow) waitForRecordedAudio(t *testing.T, query string, killedAt time.Time) {
 	waitUntil(t, time.Minute, func() error {
-		status, file := s.send("GET /v1/channels/auction/recording.mp4?to="+rangeEnd, "")
+		status, file := s.send("GET /v1/channels/auction/recording.mp4"+query, "")
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for position, data := range s.shownData {
@@ -192,4 +198,33 @@ func TestShownFramesAreRecordedWhenAHostFollowsALongOutage(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The two followers return on empty disks, and a host starts the next show before the origin returns.
+func TestShownFramesAreRecordedWhenTheirOnlyReplicaReturnsAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	s := startStreamedShow(t, 2*time.Minute)
+	s.killHostAndReplicas(t)
+	killedAt := time.Now()
+	for _, name := range []string{"west-regional-0", "north-regional-0"} {
+		require.NoError(t, s.Restart(t.Context(), name, launcher.DiskEmpty))
+		node, _ := s.FindNode(name)
+		waitUntil(t, time.Minute, func() error {
+			return (&launcher.Description{APIURL: node.AdminURL}).CallAPI(t.Context(), http.MethodPost, "/debug/faults/disk", struct{}{}, nil)
+		})
+	}
+	advanceClusterTime(t, slices.DeleteFunc(slices.Clone(s.Nodes), func(node launcher.Node) bool { return node.Name == lostOrigin }))
+	publisher := startHost(t, s.Cluster, s.channel, endShowOnStop)
+	// The new generation starts once the origin has been silent for 20 s.
+	waitUntil(t, time.Minute, func() error {
+		if status, body := s.send(fmt.Sprint("GET /v1/channels/auction/parts/audio/", media.FirstIndex(1)+10), ""); status != http.StatusOK {
+			return fmt.Errorf("the next show has no part: %s", body)
+		}
+		return nil
+	})
+	require.NoError(t, s.Restart(t.Context(), lostOrigin, ""))
+	s.waitForRecordedAudio(t, "", killedAt)
+	require.NoError(t, publisher.stop())
+	shows := waitForShows(t, s.Cluster, "auction", func(shows []client.Show) bool { return len(shows) == 2 && !shows[0].End.IsZero() })
+	require.Greater(t, shows[0].Start.Sub(killedAt), 9*time.Minute, "the start of the second show")
 }

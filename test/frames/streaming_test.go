@@ -108,7 +108,7 @@ func (s *streamer) saveChunk(cutter *timeline.Cutter, stream replication.StreamI
 			cutter.AdoptEndedSession(s.previousSession, time.Now())
 		}
 		if err == nil {
-			err = cutter.RestoreFrames(run, time.Now())
+			err = cutter.RestoreRecentFrames(run, time.Now())
 		}
 		if s.restoredCount++; err != nil {
 			s.t.Error(err)

@@ -12,20 +12,24 @@ import (
 	"github.com/sobel-market/livedge/internal/control/api/httpjson"
 	"github.com/sobel-market/livedge/internal/control/cluster"
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/network/transport"
 	"github.com/sobel-market/livedge/internal/node/replica"
+	"github.com/sobel-market/livedge/internal/node/shows"
 	"github.com/sobel-market/livedge/internal/storage/recording"
 )
 
 // A lost node can return with frames at any time. So the first export of a range that is over, and that
 // may lack such frames, stores its recording.Version in the channel's record. Later exports repeat it.
+// An archive gets a copy, and so has the versions for which the record has no room, or that a restore has dropped.
 
 const (
 	// maxVersionBytes bounds the stored versions of a channel, whose record every regional node holds.
 	maxVersionBytes = 32 << 10
 	// versionOverhead is about the size of a cluster.RecordingVersion without its AbsentParts.
 	versionOverhead = 120
-	// versionWriteTimeout is how long an export waits for the registry.
-	versionWriteTimeout = 3 * time.Second
+	// versionWriteTimeout is how long an export waits for the registry, and versionArchiveTimeout for the archive.
+	versionWriteTimeout   = 3 * time.Second
+	versionArchiveTimeout = 2 * time.Second
 	// noAbsentParts is the value of the parameter absent_parts that selects all that is saved.
 	noAbsentParts = "none"
 )
@@ -67,16 +71,41 @@ func findStoredVersion(channel *cluster.Channel, key cluster.RecordingVersion) s
 	return ""
 }
 
+// findFinalVersion is findStoredVersion with the archive.
+func (s *Server) findFinalVersion(ctx context.Context, channel *cluster.Channel, key cluster.RecordingVersion) (string, error) {
+	isRecordComplete := len(channel.RecordingVersions) == 0 && s.env.Directory.Members().ClusterID == 0
+	if stored := findStoredVersion(channel, key); stored != "" || isRecordComplete || !s.archiveProbe.HasArchive(channel) {
+		return stored, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, versionArchiveTimeout)
+	defer cancel()
+	stored, err := shows.FindRecordingVersion(ctx, s.env, channel, key)
+	return stored, transport.IgnoreUnknownMethod(err)
+}
+
+func (s *Server) archiveVersion(ctx context.Context, channel *cluster.Channel, version cluster.RecordingVersion) error {
+	ctx, cancel := context.WithTimeout(ctx, versionArchiveTimeout)
+	defer cancel()
+	return shows.PutRecordingVersion(ctx, s.env, channel, version)
+}
+
 // planExport reads the index of the version of selection that r asks for.
 func (s *Server) planExport(r *http.Request, channel *cluster.Channel, selection recording.Range, saved recording.Store) (_ *versionedExport, err error) {
 	export := &versionedExport{channel: channel, requestedAt: s.env.Transport.Now()}
 	export.key = cluster.RecordingVersion{From: selection.From.UTC(), To: selection.To.UTC(), Rendition: selection.Rendition.String()}
 	requested := r.URL.Query().Get("absent_parts")
-	text := cmp.Or(requested, findStoredVersion(channel, export.key))
+	text, lookupErr := cmp.Or(requested, findStoredVersion(channel, export.key)), error(nil)
+	if text == "" && (selection.To.IsZero() || isRangeOver(selection.To, 0, export.requestedAt)) {
+		text, lookupErr = s.findFinalVersion(r.Context(), channel, export.key)
+	}
 	err = s.planVersion(r.Context(), export, selection, saved, text)
 	if requested == "" && selection.To.IsZero() && export.store != nil && export.store.GetLogEnd().HasLaterMedia {
 		export.outdatedVersion = text
 		err = s.planVersion(r.Context(), export, selection, saved, "")
+	}
+	if lookupErr != nil && export.isOver {
+		// The archive may have another version, so this one is provisional.
+		export.lateMedia.IsPending = true
 	}
 	return export, err
 }
@@ -117,22 +146,13 @@ func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (m
 	}
 	version := export.key
 	version.AbsentParts = export.store.GetVersion().String()
-	if !export.lateMedia.IsUnknown && !export.store.IsIncomplete() {
-		// The export may have brought the directory up to date.
-		latest := s.env.Directory.GetChannelRecord(export.channel.ID)
-		if stored := findStoredVersion(&latest, version); stored != "" && stored != version.AbsentParts && stored != export.outdatedVersion {
-			return false, errOtherVersion
-		}
-		return false, nil
+	// The export may have brought the directory up to date.
+	stored, err := s.findFinalVersion(ctx, new(s.env.Directory.GetChannelRecord(export.channel.ID)), version)
+	if stored != "" && stored != version.AbsentParts && stored != export.outdatedVersion {
+		return false, errOtherVersion
+	} else if err == nil && (export.lateMedia.IsUnknown || export.store.IsIncomplete()) {
+		err = s.storeVersion(ctx, export, version)
 	}
-	ctx, cancel := context.WithTimeout(ctx, versionWriteTimeout)
-	defer cancel()
-	_, err := s.registry.UpdateChannel(ctx, export.channel.ID, func(channel *cluster.Channel) error {
-		if channel.GetFirstGeneration() != export.channel.GetFirstGeneration() {
-			return fmt.Errorf("channel %q has been deleted and created again", channel.ID)
-		}
-		return s.addVersion(channel, version, export.outdatedVersion)
-	})
 	if errors.Is(err, errOtherVersion) {
 		return false, err
 	} else if err != nil {
@@ -141,7 +161,33 @@ func (s *Server) finalizeExport(ctx context.Context, export *versionedExport) (m
 	return err != nil, nil
 }
 
-// addVersion adds version to channel, in place of one with the AbsentParts outdated. To make room, it removes those whose media has expired.
+// storeVersion makes version final in the registry, which drops no version before the archive has it.
+func (s *Server) storeVersion(ctx context.Context, export *versionedExport, version cluster.RecordingVersion) error {
+	writeContext, cancel := context.WithTimeout(ctx, versionWriteTimeout)
+	defer cancel()
+	_, err := s.registry.UpdateChannel(writeContext, export.channel.ID, func(channel *cluster.Channel) error {
+		if channel.GetFirstGeneration() != export.channel.GetFirstGeneration() {
+			return fmt.Errorf("channel %q has been deleted and created again", channel.ID)
+		}
+		earlierVersions := channel.RecordingVersions
+		err := s.addVersion(channel, version, export.outdatedVersion)
+		for _, earlier := range earlierVersions {
+			if err == nil && findStoredVersion(channel, earlier) == "" && s.archiveProbe.HasArchive(channel) {
+				err = s.archiveVersion(writeContext, channel, earlier)
+			}
+		}
+		return err
+	})
+	if err != nil || !s.archiveProbe.HasArchive(export.channel) {
+		return err
+	} else if err := s.archiveVersion(ctx, export.channel, version); err != nil {
+		s.env.Logger.Warn("the version of a recording is only in the registry", "channel", export.channel.ID, "error", err)
+	}
+	return nil
+}
+
+// addVersion adds version to channel, in place of one with the AbsentParts outdated. To make
+// room, it removes the oldest ones if the channel has an archive, and otherwise those whose media has expired.
 func (s *Server) addVersion(channel *cluster.Channel, version cluster.RecordingVersion, outdated string) error {
 	if stored := findStoredVersion(channel, version); stored == version.AbsentParts {
 		return nil
@@ -149,9 +195,13 @@ func (s *Server) addVersion(channel *cluster.Channel, version cluster.RecordingV
 		return errOtherVersion
 	}
 	versions := append(slices.DeleteFunc(slices.Clone(channel.RecordingVersions), func(stored cluster.RecordingVersion) bool { return hasSameRange(stored, version) }), version)
-	if measureVersions(versions) > maxVersionBytes && !s.archiveProbe.HasArchive(channel) {
+	hasArchive := s.archiveProbe.HasArchive(channel)
+	if measureVersions(versions) > maxVersionBytes && !hasArchive {
 		cutoff := s.env.Transport.Now().Add(-s.env.Config.Retention - media.BacklogReach)
 		versions = slices.DeleteFunc(versions, func(stored cluster.RecordingVersion) bool { return !stored.To.IsZero() && stored.To.Before(cutoff) })
+	}
+	for measureVersions(versions) > maxVersionBytes && len(versions) > 1 && hasArchive {
+		versions = versions[1:]
 	}
 	if channel.RecordingVersions = versions; measureVersions(versions) > maxVersionBytes {
 		return errTooManyVersions

@@ -77,7 +77,7 @@ func (c *Cutter) RestoreAfterOutage(runs []media.BacklogRun, previousSession uin
 	c.session.isAdopted = true
 	defer func() { c.session.isAdopted = wasAdopted }()
 	for _, run := range runs {
-		err = errors.Join(err, c.RestoreFrames(run, now))
+		err = errors.Join(err, c.RestoreRecentFrames(run, now))
 	}
 	for c.backlog.hasFrames() {
 		c.writeCarrier(now)
@@ -85,9 +85,21 @@ func (c *Cutter) RestoreAfterOutage(runs []media.BacklogRun, previousSession uin
 	return err
 }
 
-// RestoreFrames queues the missing frames of run for a backlog record. It does nothing
-// before the generation has a session, or while the backlog is full.
+// RestoreFrames queues the missing frames of run for a backlog record. It does nothing before the generation has a session, or
+// while the backlog is full. A record that is beyond media.BacklogReach is found only by the readers whose range also has its entry.
 func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
+	return c.restoreRun(run, now, func(added *frame) {
+		added.isLate = true
+		c.queueLateFrame(added)
+	})
+}
+
+// RestoreRecentFrames is RestoreFrames, but discards the frames for which a record would be beyond that reach.
+func (c *Cutter) RestoreRecentFrames(run media.BacklogRun, now time.Time) error {
+	return c.restoreRun(run, now, c.markLate)
+}
+
+func (c *Cutter) restoreRun(run media.BacklogRun, now time.Time, queueFrame func(*frame)) error {
 	if c.observeTime(now); c.session == nil || c.IsBacklogFull() {
 		return nil
 	}
@@ -109,7 +121,7 @@ func (c *Cutter) RestoreFrames(run media.BacklogRun, now time.Time) error {
 		}}
 		input.held.put(added)
 		restored.heldBytes += added.Size
-		c.markLate(added)
+		queueFrame(added)
 	}
 	return nil
 }

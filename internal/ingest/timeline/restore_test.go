@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // restoreAudio gives the cutter one audio frame that was captured at capturedAt, and lets it save that.
@@ -96,11 +95,20 @@ func TestEntryCarriesNoFramesFromLongAfterItsCaptureTime(t *testing.T) {
 
 // An origin continues without the chunks of a replica that does not answer in time. That replica offers them later.
 func TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-35", func(t *testing.T) {
-		s, session := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro())
-		s.publish(generateAudio(48000, 0, 2*time.Second))
-		s.restoreAudio(session, 9, testStart.Add(-10*time.Minute))
-		s.finish(true)
-		s.findCarrier(session, 9)
-	})
+	s, session := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro())
+	s.publish(generateAudio(48000, 0, 2*time.Second))
+	s.restoreAudio(session, 9, testStart.Add(-10*time.Minute))
+	s.cutter.Finish(true, s.getTime())
+	s.advance(s.now + time.Second)
+	s.findCarrier(session, 9)
+	require.Equal(t, FramesSettled, s.cutter.FindFrameState(session, media.TrackAudio, media.FrameRange{First: 9, End: 10}))
+}
+
+func TestRecentRestoreDiscardsAFrameBeyondTheBacklogReach(t *testing.T) {
+	s, session, capturedAt := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro()), testStart.Add(-10*time.Minute)
+	s.publish(generateAudio(48000, 0, 2*time.Second))
+	frames := []media.SourceFrame{{Number: 9, DecodeTime: capturedAt.Sub(media.GetSessionStart(session)), CaptureTime: capturedAt, Keyframe: true, Data: []byte{1, 2}}}
+	require.NoError(t, s.cutter.RestoreRecentFrames(media.BacklogRun{Session: session, Config: *newAudioConfig(48000), Frames: frames}, s.getTime()))
+	require.Equal(t, FramesSettled, s.cutter.FindFrameState(session, media.TrackAudio, media.FrameRange{First: 9, End: 10}))
+	require.False(t, s.cutter.backlog.hasFrames())
 }

@@ -45,6 +45,8 @@ type saveFramesRequest struct {
 	Record []byte
 	// StartsOrigin asks a replica to become the origin without a host. A majority has answered that the show is over.
 	StartsOrigin bool `json:",omitempty"`
+	// AcceptsAnyAge is true if viewers may have got the frames, and the sender has found that they are not saved.
+	AcceptsAnyAge bool `json:",omitempty"`
 }
 
 type frameRange struct {
@@ -53,9 +55,9 @@ type frameRange struct {
 	media.FrameRange
 }
 
-// saveFrames is a replica.FrameSaver. It sends only the frames that the origin lacks.
-func (s *Service) saveFrames(ctx context.Context, chunks []*media.SourceChunk) (settled []*media.SourceChunk) {
-	request := saveFramesRequest{Channel: chunks[0].Channel, Generation: media.GenerationOf(chunks[0].Epoch)}
+// saveFrames has the result of a replica.FrameSaver. It sends only the frames that the origin lacks.
+func (s *Service) saveFrames(ctx context.Context, chunks []*media.SourceChunk, acceptsAnyAge bool) (settled []*media.SourceChunk) {
+	request := saveFramesRequest{Channel: chunks[0].Channel, Generation: media.GenerationOf(chunks[0].Epoch), AcceptsAnyAge: acceptsAnyAge}
 	if record := s.env.Directory.GetChannelRecord(request.Channel); isDeletedGeneration(&record, request.Generation) {
 		return chunks
 	}
@@ -144,8 +146,12 @@ func (s *Service) serveSaveFrames(ctx context.Context, _ string, request saveFra
 		if request.StartsOrigin && len(frames.Runs) > 0 {
 			show.adoptEndedSession(frames.Runs[0].Session)
 		}
+		restoreRun := show.cutter.RestoreRecentFrames
+		if request.AcceptsAnyAge {
+			restoreRun = show.cutter.RestoreFrames
+		}
 		for index := 0; index < len(frames.Runs) && err == nil; index++ {
-			err = show.cutter.RestoreFrames(frames.Runs[index], s.env.Transport.Now())
+			err = restoreRun(frames.Runs[index], s.env.Transport.Now())
 		}
 		if len(frames.Runs) > 0 && show.cutter.Session() != 0 {
 			show.neededAt = s.env.Transport.Now()

@@ -109,6 +109,8 @@ func (s *Service) serveCalls() {
 	serve(s, methodFindReplacement, s.handleFindReplacement)
 	serve(s, methodHasArchive, s.handleHasArchive)
 	serve(s, methodHasProbe, s.handleHasProbe)
+	serve(s, methodFindVersion, s.handleFindVersion)
+	serve(s, methodPutVersion, s.handlePutVersion)
 	serve(s, methodAudience, s.handleAudience)
 	serve(s, methodReadThumbnail, s.handleReadThumbnail)
 	serveChannel(s, methodList, true, (*channel).handleList)

@@ -140,7 +140,7 @@ func (c *Catalog) AddRecord(record *media.IndexRecord, rules Rules) error {
 	c.NextIndex, c.BacklogDelay = entry.Index+1, entry.BacklogDelay
 	c.addTakeover(record)
 	runs, err := ListRuns(record)
-	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return c.isOfRestoredShow(&run) })
+	runs = slices.DeleteFunc(runs, func(run recording.Run) bool { return c.isOfRestoredShow(&run) || c.isBeyondReach(&run) })
 	for index := range runs {
 		c.addReplacedSession(&runs[index])
 	}
@@ -235,6 +235,12 @@ func (c *Catalog) isLate(run *recording.Run) bool {
 	}
 	shows := c.listShowsOf(run.Session)
 	return len(shows) > 0 && run.GetStartTime().Sub(shows[0].End) <= media.BacklogReach
+}
+
+// isBeyondReach reports whether run is late frames that are too old for a replay, in an entry that the latest show takes to the archive.
+func (c *Catalog) isBeyondReach(run *recording.Run) bool {
+	entry, latest := &run.Record.Entry, c.GetLatest()
+	return run.IsBacklog && latest != nil && latest.Timeline != nil && entry.CaptureTime.Sub(run.GetStartTime()) > closeDelay+entry.BacklogDelay
 }
 
 // divideSession gives the latest show the session of run, which has none of its frames yet. If an earlier show has the session too, it is divided at one decode time.
