@@ -19,3 +19,24 @@
 **Cost.** A show on a channel that was idle for 5 minutes starts one round trip between two replicas later. After such an outage with a restart, a watched show ends, and its host starts the next. If the second replica does not answer within the timeout of a call, the origin continues without its chunks.
 
 **Tests.** `TestShownFramesAreRecordedWhenAHostFollowsALongOutage` fails with the fetch switched off. `TestRestoredFrameIsSavedWhenAHostContinuesAfterALongOutage` was the expected failure. It gave the frame to a cutter that had already continued, which the origin no longer does, so it now calls `RestoreAfterOutage`, and also checks the entry's time. The chunk logs of `release-5237dcef.zip` take the same path.
+
+## A replica that missed the fetch
+
+The origin discarded the frames that such a replica offered later, since no range would find their record.
+
+**Fix.** The origin saves them at any age, in its next entry, if the replica has found that they are not saved and that no origin ran from 5 s to 5 minutes after them. The catalog leaves such frames out of the current show's replay, and archives their record with its entry. If no show is open, they form a short one.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Save every old chunk that the log lacks | The chunk log of a crashed origin has frames that nobody saw. Each site that returns after 6 minutes would add shows of a few frames |
+| Carry the frames in an entry with their old capture time | Scans stop before it, and the recording would take the shows in between for time off air |
+| State the outage as a backlog delay | Every start of a show beside a silent replica would write an entry that ends a show, and it covers only an hour |
+| Point to the record from the channel's record in the registry | Every reader and the catalog would need a second way to find entries |
+
+**Wrong guess.** The first version lost the frames on real processes. The returning node's clock was 10 minutes behind, and it offered them as recent ones before it knew cluster time. It now waits up to 2 s for that.
+
+**Cost.** A node that returns after 5 minutes reads at least one page of entries for each stream with old chunks, now also without an archive. An export that has both the frames' time and their record keeps the entries in between in memory.
+
+**Left.** A range that ends over 6 minutes before the record lists a gap there, as does the replay. Frames are still discarded if an origin did run after them, and their only holder was away for 5.5 minutes. With `release: saved`, that also takes the loss of the second holder's chunk log.
+
+**Tests.** `TestShownFramesAreRecordedWhenTheirOnlyReplicaReturnsAfterALongOutage` on real processes, and `TestFramesFromBeforeALongOutageChangeNoReplay`. `TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage` could not pass, because its last step required every saved frame to be from the simulated host. It now ends the show itself, and also requires the frame to be settled.

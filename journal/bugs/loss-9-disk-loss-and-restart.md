@@ -94,3 +94,9 @@ The mark was only a warning. Of the two promises that exclude each other, the on
 **Left.** A late video part that one disk marks is still served as provisional. After that disk's loss and a seal, its URL answers 503, and its frames stay in the recording.
 
 **Tests.** `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`, `TestLoneReplicaServesEachConfirmedEntry`, `TestEntryOnOneDiskIsServedAfterTheOriginsLossAndAnyRestarts` and `TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart`. The simulations now count every entry that a reader could get as confirmed, and require that no saved slot stays withheld. That found a first version which withheld video for ever if its entry was lost.
+
+## The lone replica also withholds video
+
+A replica that reaches no peer now withholds video without a second mark, as it does entries. With two replicas down, the video of the last round trip therefore answers 503. `TestLatePartThatALoneReplicaServedSurvivesTheLossOfItsDisk`.
+
+**Left, and why.** If the origin is lost and the third disk is full, the part is still served as provisional. The follower's state is the same whether or not the origin acknowledged it, and `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull` requires an acknowledged part to be served. Once that disk is lost too, only the origin's tentative copy remains, and serving it could give the URL a second content. `TestLatePartThatTheThirdDiskRefusedSurvivesTheLossOfItsDisk` is the expected failure. A lone replica that has restarted also serves video from before its last 40 entries as provisional.

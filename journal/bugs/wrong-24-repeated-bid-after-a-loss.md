@@ -24,3 +24,5 @@ An ID is saved again if every copy of it is lost, which is beyond the fault mode
 This is now part of the [fault model](../../docs/guarantees.md#event-ids). The second event has a [sequence](../event-sequence.md) that no lost one had: `TestRollbackOfEveryDiskBeforeANewSessionReusesNoEventSequence`.
 
 A later review found no fix either, and built none. Whatever shows the loss must be outside the three disks, and be written before each 201. The registry or a fourth node would then be on the path of every bid, which must work without them. A periodic record misses the last bids, which are the ones that get repeated.
+
+Two tests prove it. `TestEventIDIsNotTakenForUnknownAfterARollbackOfEveryDiskBeforeANewSession` and `TestRollbackOfEveryDiskBeforeANewSessionReusesNoEventSequence` build the same log, which is also that of a cold start. The first requires a refusal and the second an acceptance, so no function of the log passes both.

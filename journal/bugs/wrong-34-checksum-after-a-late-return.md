@@ -55,3 +55,17 @@ A restore that read a newer regional directory ignored its versions, so a final 
 The core tester, a model, found that a node which returns after `retention` changed a final checksum without any lost frame, and had `show.archived` posted again. Its chunk log still had frames whose entries had expired everywhere, so neither it nor the origin knew that they were saved.
 
 A node now looks up such chunks in the archive before it offers them. If the archive cannot be read for 30 s after the node's start, it offers them anyway, since a duplicate is better than a loss. An origin that a host starts in those seconds can still fetch them. `TestReplicaThatReturnsAfterRetentionSavesNoArchivedFrameAgain` and `TestChunkIsSavedOnlyIfEachOfItsFramesCanBeRead`.
+
+## Versions in the archive
+
+**Fix.** With an archive, each stored version also gets a file there. The registry still decides, and drops its oldest version for a new one only once the archive has that. An export looks there if the record has other versions or the cluster was restored. A file's name has the cluster's ID, and a cluster reads only its own and its ancestors', so a test of a backup cannot change production's recordings.
+
+**Cost.** Such an export makes two more calls to a replica, and is provisional while the archive cannot be read. A new version takes one write to the archive. Two calls are new, which earlier releases do not answer.
+
+**Left.** Without an archive, the limit of about 200 within `retention` stays. So does a restore without a newer directory: the registry and the directories are then the only copies, and the restored disks are the same as if no export had happened. `TestFinalRecordingSurvivesARestoreWithoutARegionalDirectory` stays an expected failure.
+
+**Tests.** `TestEveryFinalRangeOfAnArchivedChannelKeepsItsChecksum` and `TestFinalRecordingSurvivesARestoreWithAnArchive` on real processes, and `TestEachFinalRangeOfAnArchivedChannelGetsAStoredVersion`.
+
+## A returning node during an outage of the archive
+
+The node no longer offers chunks that it could not look up. It keeps them, so nothing is lost, and an origin accepts them at any age if only that wait has made them too old. Meanwhile their ranges are provisional, and a deletion of the channel stays pending. An origin that a host starts on an idle channel can still fetch them without a lookup. `TestReplicaThatReturnsDuringAnOutageOfTheArchiveSavesNoArchivedFrameAgain`.

@@ -17,3 +17,11 @@ The log is the same whether a host was idle or sent into a cluster that was down
 **Left.** A session that is lost whole after a recorded end leaves no evidence. A loss that lasts for over 6 minutes after a range reads `host_outage` there, because only the next frame's number shows it. Nothing was tried for a slow replica with a longer `retention`. Its entries are also omitted if it is fast, but is asked after two that have expired them. Expected failures: `TestSessionThatIsLostWholeIsReported`, `TestRangeFarBeforeTheEndOfALongLossHasItsCause`, `TestScanOmitsNoEntryThatOnlyASlowReplicaRetains`.
 
 **Tests.** `TestRangesListTheLongLossesAndPausesOfOneTrack`, `TestRangeLongAfterTheStartOfALossHasItsCause`, `TestTimeBeforeADerivedRenditionIsNoOutageOfTheHost`.
+
+## A third pass
+
+**Entries that one replica retains.** A scan took the first two answers, and a read two answers of "expired". A scan that reaches beyond a replica's retention now waits up to 3 s for each replica that is not silent. A read waits for a replica that has stated a longer `retention`. Waiting in every read was rejected, since each read of an archived part would take the round trip to the farthest replica. The check of event IDs does not wait, so that a slow replica delays no bid. Entries that only a silent replica retains are still omitted: otherwise no whole recording could be read while a node is lost. `TestScanOmitsNoEntryThatOnlyASlowReplicaRetains`, `TestScanOmitsNoEntryThatOnlyTheLastReplicaRetains`.
+
+**A loss that outlasts the scan.** A range that ends in such a gap now looks ahead, in steps of 6 minutes, until the track resumes or the session ends. It reads one step more, since a backlog can fill the numbers. If a host stops a track for good, each range with that track reads the entries of the rest of its session. The cause is `host_outage` until the track resumes, and the file's bytes do not depend on it. `TestRangeFarBeforeTheEndOfALongLossHasItsCause`, `TestRangeFarFromBothEndsOfALongGapHasTheCauseOfTheWholeRecording`.
+
+**A session that is lost whole cannot be reported.** The attempt gave `interrupted` to all time between the sessions of two generations. `TestSessionThatIsLostWholeIsReported` passed, and the case "show has ended" of `TestTimeBeforeANewSessionIsOffAirOnlyIfTheGenerationRecordsThatItsHostStopped` failed. Both have the same log: a show, its end, and a new session in the next generation. The attempt was undone, because it would report a possible loss after each restart between shows, for a fault that needs the loss of every copy.
