@@ -190,7 +190,7 @@ func (m *Machine) IsProvisional(id StreamID, slot Slot) bool {
 
 // IsWithheld reports whether a reader must wait for the confirmation of a saved slot. A seal discards a tentative
 // entry with its parts, so those wait for a second mark of that entry or a later one, however long it takes. The frames of any other
-// slot outlast a seal, so its wait ends if the one peer that answers has not copied it on request.
+// slot outlast a seal, so its wait ends if no peer answers, or if the one that does has not copied it on request.
 func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	s := m.streams[id]
 	if s == nil {
@@ -199,5 +199,5 @@ func (m *Machine) IsWithheld(id StreamID, slot Slot) bool {
 	if entry := (Slot{Index: slot.Index}); slot.Index >= s.confirmedEnd && (slot == entry || s.log.isSaved(entry)) {
 		return true
 	}
-	return m.IsUnconfirmed(id, slot) && s.unconfirmed.get(slot).copyRequestCount < 2
+	return m.IsUnconfirmed(id, slot) && !s.isIsolated() && s.unconfirmed.get(slot).copyRequestCount < 2
 }
