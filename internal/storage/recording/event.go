@@ -33,6 +33,8 @@ type timedEvent struct {
 // it could not read the first copy. A repeated request returns the later one.
 type eventSummary struct {
 	count int
+	// lastIndex is that of the last entry with an event before Range.To.
+	lastIndex uint64
 	// recent has the events of one to two EventIDLifetime by their ID. prunedAt is when the older ones were last removed.
 	recent     map[string]eventCopy
 	prunedAt   time.Time
@@ -64,7 +66,8 @@ func (s *indexSummary) addEvents(entry *media.IndexEntry) {
 			events.isReplaced[eventKey{earlier.index, event.ID}] = true
 		}
 		if events.recent[event.ID] = (eventCopy{entry.Index, eventTime}); s.isBeforeEnd(eventTime) {
-			events.count, s.lastIndex, s.hasMedia = events.count+1, entry.Index, s.hasMedia || !eventTime.Before(s.selection.From)
+			events.count, events.lastIndex = events.count+1, entry.Index
+			s.lastIndex, s.hasEvent = entry.Index, s.hasEvent || !eventTime.Before(s.selection.From)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (e *Export) addSection(ctx context.Context, summary *indexSummary, span leg
 			configs = append(configs, track.config)
 		}
 	}
-	if !summary.hasMedia && !summary.isInsideOutage() {
+	if !summary.hasMedia && !summary.hasEvent && !summary.isInsideOutage() {
 		return nil
 	}
 	e.sections, e.configs = append(e.sections, section{summary: summary}), append(e.configs, configs...)

@@ -31,6 +31,8 @@ type trackSummary struct {
 	// firstRange is the range with the first frame, and declaredVersion the InitVersion of the track's first entry in the selection.
 	firstRange      *frameRange
 	declaredVersion uint32
+	// eventVersion is the InitVersion in the first entry with an event of the range. That entry can follow a time without any.
+	eventVersion uint32
 	// leadingRanges has the video that starts at or before Range.From, and startKey its last keyframe.
 	leadingRanges []*frameRange
 	startKey      *frameKey
@@ -51,8 +53,12 @@ func (t *trackSummary) addRecord(record *media.IndexRecord) error {
 	if t.entryCount++; t.entryCount%blockSize == 1 {
 		t.minKeys = append(t.minKeys, maxKey)
 	}
-	if trackEntry, _ := entry.FindTrack(t.config.Track); t.declaredVersion == 0 && summary.overlapsRange(entry.CaptureTime, getEndTime(entry)) {
+	trackEntry, _ := entry.FindTrack(t.config.Track)
+	if t.declaredVersion == 0 && summary.overlapsRange(entry.CaptureTime, getEndTime(entry)) {
 		t.declaredVersion = trackEntry.InitVersion
+	}
+	if t.eventVersion == 0 && summary.hasEvent && summary.events.lastIndex == entry.Index {
+		t.eventVersion = trackEntry.InitVersion
 	}
 	runs, err := ListRuns(record)
 	t.addBoundaryRuns(runs)
@@ -148,6 +154,8 @@ func (t *trackSummary) findFirstConfig(ctx context.Context) (media.TrackConfig, 
 	}
 	if t.declaredVersion == 0 && t.followingRun != nil && t.index.isInsideOutage() {
 		return t.index.configsByVersion[t.followingRun.InitVersion], nil
+	} else if t.declaredVersion == 0 && !t.index.hasMedia {
+		return t.index.configsByVersion[t.eventVersion], nil
 	}
 	return t.index.configsByVersion[t.declaredVersion], nil
 }

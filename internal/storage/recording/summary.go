@@ -36,9 +36,9 @@ type indexSummary struct {
 	lastIndex  uint64
 	// followsOutput is true once the file has media before this section.
 	followsOutput bool
-	// hasMedia is true if a part, a frame or an event is after Range.From.
-	hasMedia    bool
-	offAirSpans []offAirSpan
+	// hasMedia is true if a part or a frame is after Range.From, and hasEvent if an event is.
+	hasMedia, hasEvent bool
+	offAirSpans        []offAirSpan
 	// startTime is the capture time from which frames are exported, and firstHoldTime the start of the range's first hold entry, or zero.
 	startTime, firstHoldTime time.Time
 	tracks                   []*trackSummary
