@@ -95,8 +95,8 @@ The mark was only a warning. Of the two promises that exclude each other, the on
 
 **Tests.** `TestEntryThatALoneReplicaServedSurvivesTheLossOfItsDisk`, `TestLoneReplicaServesEachConfirmedEntry`, `TestEntryOnOneDiskIsServedAfterTheOriginsLossAndAnyRestarts` and `TestLoneReplicaWithholdsTheEndOfItsLogAfterARestart`. The simulations now count every entry that a reader could get as confirmed, and require that no saved slot stays withheld. That found a first version which withheld video for ever if its entry was lost.
 
-## The lone replica also withholds video
+## Withholding video too was undone
 
-A replica that reaches no peer now withholds video without a second mark, as it does entries. With two replicas down, the video of the last round trip therefore answers 503. `TestLatePartThatALoneReplicaServedSurvivesTheLossOfItsDisk`.
+The attempt withheld video without a second mark on a replica that reaches no peer. `TestLatePartThatALoneReplicaServedSurvivesTheLossOfItsDisk` passed, and so did 300 schedules of each simulation. But `TestDrainedOriginIsReplacedWithItsHistory` then failed in its one run under the race detector: the last running replica refused an acknowledged part. That needs only two replicas down, while the bug also needs the loss of the third one's disk.
 
-**Left, and why.** If the origin is lost and the third disk is full, the part is still served as provisional. The follower's state is the same whether or not the origin acknowledged it, and `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull` requires an acknowledged part to be served. Once that disk is lost too, only the origin's tentative copy remains, and serving it could give the URL a second content. `TestLatePartThatTheThirdDiskRefusedSurvivesTheLossOfItsDisk` is the expected failure. A lone replica that has restarted also serves video from before its last 40 entries as provisional.
+No rule avoids both. The lone replica's state is the same whether or not the origin acknowledged the part. If it serves the part and loses its disk, only the origin's tentative copy remains, which could give the URL a second content. The attempt also left the same loss while the third disk is full, where `TestAcknowledgedPartIsServedAfterTheOriginsLossWhileTheThirdDiskIsFull` requires the part to be served.
