@@ -110,7 +110,7 @@ func (n *node) addRegionalServices() error {
 	plans.AddSource(replicas.FillReport)
 	n.admin.describeWork = func() health.Work {
 		work := hosts.DescribeWork()
-		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions() + catalogs.CountPendingDeletions()
+		work.UnlistedChannelCount = replicas.CountUnlistedChannels() + hosts.CountUnreportedDeletions() + catalogs.CountPendingDeletions() + catalogs.CountPendingHandovers()
 		return work
 	}
 	n.services = append(append(n.services, plans.Run, replicas.Run, relays.Run, hosts.Run, catalogs.Run), sources...)

@@ -34,6 +34,9 @@ type channel struct {
 	// hold is nil if the archive has everything.
 	hold                    atomic.Pointer[expiryHold]
 	isStepping, isUploading atomic.Bool
+	isHandingOver           atomic.Bool
+	// hasNewRecord makes the next step start in any phase.
+	hasNewRecord atomic.Bool
 	// isDeleted is from the last step.
 	isDeleted atomic.Bool
 	// knownRecord is nil until the directory, the disk or a peer has had one.
@@ -77,6 +80,9 @@ type channel struct {
 	// confirmations has the responses to the last checkpoint.
 	confirmations map[string]exchangeMessage
 	peerAudience  showAudience
+	// confirmedRecipients is the result of listRecipients at the last handover that has succeeded.
+	confirmedRecipients []string
+	handoverRetryAt     time.Time
 	// copies is by the name of each peer of a deleted channel.
 	copies map[string]copyProgress
 	// viewerCounts has the viewers in each recent Unix second.
@@ -122,7 +128,7 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateHold(isListed, hasEntriesFrom(c.saved.position.NextIndex))
-	if isListed && (!record.Deleted || c.isPending()) {
+	if c.startHandover(ctx, tasks, record) || isListed && (!record.Deleted || c.isPending()) {
 		c.listedAt = time.Now()
 	} else if time.Since(c.listedAt) > unlistedLifetime && (!isListed || s.archive == nil || !s.hasDeletedEntries(record, media.FirstIndex(c.key.FirstGeneration))) {
 		// The catalog outlasts the entries from which discoverDeletedChannel would start it again.

@@ -124,6 +124,8 @@ type exchangeMessage struct {
 	IsSynced bool `json:"synced,omitempty"`
 	// NeedsCopy asks for any Catalog, because the sender's may lack earlier shows.
 	NeedsCopy bool `json:"needs_copy,omitempty"`
+	// IsHandover is true if the sender of Catalog leaves the replicas.
+	IsHandover bool `json:"handover,omitempty"`
 	// IsStalled is true if the sender has no archive, or makes no progress with the channel's uploads.
 	IsStalled bool             `json:"stalled,omitempty"`
 	Settings  *storageSettings `json:"settings,omitempty"`
@@ -161,7 +163,11 @@ func (c *channel) applyMessage(ctx context.Context, message exchangeMessage) err
 			if !c.isWorking() {
 				c.hasChanged, c.isUrgent, c.isPeerBehind = false, false, false
 			}
-			c.catalog = catalog.Merge(c.catalog, received)
+			if c.confirmedRecipients = nil; message.IsHandover {
+				c.mergeHandover(received)
+			} else {
+				c.catalog = catalog.Merge(c.catalog, received)
+			}
 		}
 		if message.ShowID != "" && c.peerAudience.ShowID <= message.ShowID {
 			if c.peerAudience.ShowID != message.ShowID {

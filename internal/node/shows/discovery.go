@@ -177,6 +177,8 @@ func (s *Service) applyUpdate(update cluster.Update) {
 		if c := s.latestChannels[record.ID]; c != nil {
 			if c.wake(); newChannelKey(record) == c.key {
 				c.observeRecord(record)
+				// A successor answers without the earlier shows until it has the catalog.
+				c.hasNewRecord.Store(len(record.ProposedReplicas) > 0 || !slices.Contains(record.Replicas, s.env.Self.Name))
 			}
 		}
 	}

@@ -188,7 +188,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		now := time.Now().UnixNano()
 		for _, c := range s.listChannels() {
-			if c.phase == phase && c.dormantUntil.Load() < now {
+			if c.hasNewRecord.CompareAndSwap(true, false) || c.phase == phase && c.dormantUntil.Load() < now {
 				c.startStep(ctx, &tasks)
 			}
 		}
