@@ -121,7 +121,7 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 		if record.Deleted {
 			latest := c.catalog.GetLatest()
 			// A tentative entry of a replica that was away can follow the end that the others have archived.
-			return (latest == nil || !latest.IsSettled(s.now()) || s.now().Sub(record.EndedAt) < deletionWait) && s.hasDeletedEntries(record, index)
+			return (latest == nil || !latest.IsSettled() || s.now().Sub(record.EndedAt) < deletionWait) && s.hasDeletedEntries(record, index)
 		}
 		return status.Last != nil && status.Last.Index >= index || media.GenerationOf(index) < record.Generation
 	}
@@ -225,7 +225,7 @@ func (c *channel) update(change func()) {
 // isUnfinished reports whether a show runs, or waits for the archive or the webhook.
 func (c *channel) isUnfinished() bool {
 	for _, show := range slices.Backward(c.catalog.Shows) {
-		if show.Timeline != nil && (!show.HasEnded || c.service.archive != nil && !show.IsSettled(c.service.now().Add(-c.catalog.BacklogDelay))) {
+		if show.Timeline != nil && (!show.HasEnded || c.service.archive != nil && !show.IsSettled()) {
 			return true
 		}
 	}

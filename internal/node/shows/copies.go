@@ -44,9 +44,9 @@ type savedState struct {
 	savedAt             time.Time
 }
 
-func describeSaved(saved *catalog.Catalog, size int, now time.Time) savedState {
+func describeSaved(saved *catalog.Catalog, size int) savedState {
 	state := savedState{position: saved.Position, size: size, savedAt: time.Now()}
-	state.unarchivedTime, _ = saved.FindEarliestSegment(func(segment *catalog.Segment) bool { return !segment.IsArchived() || segment.AwaitsParts(now) })
+	state.unarchivedTime, _ = saved.FindEarliestSegment(func(segment *catalog.Segment) bool { return !segment.IsArchived() || segment.MissingCount > 0 })
 	for _, show := range saved.Shows {
 		if show.Timeline != nil {
 			state.openShowCount++
@@ -84,7 +84,7 @@ func (s *Service) loadCatalogs() error {
 			continue
 		}
 		c := s.requireChannel(file.channelKey)
-		c.catalog, c.hasCopy, c.saved = loaded, true, describeSaved(loaded, len(file.Catalog), s.now())
+		c.catalog, c.hasCopy, c.saved = loaded, true, describeSaved(loaded, len(file.Catalog))
 		c.mergeKnownRecord(file.Record)
 		s.inferArchiveUse(loaded)
 	}
@@ -97,7 +97,7 @@ func (c *channel) save(ctx context.Context) (content []byte, _ error) {
 		var state savedState
 		c.update(func() {
 			content, err = json.Marshal(c.catalog)
-			state = describeSaved(c.catalog, len(content), c.service.now())
+			state = describeSaved(c.catalog, len(content))
 			state.record = c.knownRecord.Load()
 		})
 		if err == nil {

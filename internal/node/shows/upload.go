@@ -92,7 +92,7 @@ func (c *channel) upload(ctx context.Context) {
 func (c *channel) listSegmentJobs() (jobs []segmentJob) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, rechecks := c.service.now(), time.Since(c.uploader.recheckedAt) > recheckInterval
+	rechecks := time.Since(c.uploader.recheckedAt) > recheckInterval
 	if rechecks {
 		c.uploader.recheckedAt = time.Now()
 	}
@@ -113,7 +113,7 @@ func (c *channel) listSegmentJobs() (jobs []segmentJob) {
 	if newCount := len(jobs); rechecks {
 		// After a backlog delay, more segments await parts than one search takes, so the searches continue each other.
 		hasMore := addJobs(func(segment *catalog.Segment) bool {
-			return segment.IsArchived() && segment.AwaitsParts(now.Add(-c.catalog.BacklogDelay))
+			return segment.IsArchived() && segment.MissingCount > 0
 		}, c.uploader.recheckedCount, 6*maxSegmentsPerUpload)
 		if c.uploader.recheckedCount += len(jobs) - newCount; !hasMore {
 			c.uploader.recheckedCount = 0
@@ -183,11 +183,12 @@ func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
 			return err
 		}
 	} else if job.plan.IsArchived() {
-		// The replicas save no part once they know of a deletion, and maxPartWait is their time to learn of it.
-		record := c.getRecord()
-		isLastSearch := record.Deleted && c.service.now().Sub(record.EndedAt) >= maxPartWait
+		isLastSearch := !c.canGetParts(job.plan)
 		input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, job.plan)
 		if err != nil {
+			if isLastSearch && errors.Is(err, replay.ErrDamaged) {
+				c.stopAwaitingParts(job) // Every later search would fail too.
+			}
 			return err
 		} else if input.CountMissingSlots() >= job.plan.MissingCount {
 			if isLastSearch {
@@ -199,12 +200,26 @@ func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
 	return c.replaceSegment(ctx, job)
 }
 
+// canGetParts reports whether the replicas can still save a part of plan.
+func (c *channel) canGetParts(plan *catalog.SegmentPlan) bool {
+	now, record := c.service.now(), c.getRecord()
+	// The replicas save no part once they know of a deletion, and maxPartWait is their time to learn of it.
+	if record.Deleted && now.Sub(record.EndedAt) >= maxPartWait {
+		return false
+	}
+	var backlogDelay time.Duration
+	c.update(func() { backlogDelay = c.catalog.BacklogDelay })
+	return now.Sub(plan.Time) < plan.End-plan.Start+media.BacklogReach+backlogDelay
+}
+
 // stopAwaitingParts ends the searches for the parts that the archive lacks of job's segment, and the expiry hold for them.
 func (c *channel) stopAwaitingParts(job segmentJob) {
+	// A running show can have such a segment at every search, which must not cause a checkpoint each time.
+	isDeleted := c.getRecord().Deleted
 	c.update(func() {
 		if show := c.catalog.FindShow(job.showID); show != nil && show.Timeline != nil {
 			if segment := show.Timeline.FindSegment(job.plan.Number); segment != nil {
-				segment.MissingCount, c.hasChanged, c.isUrgent = 0, true, true
+				segment.MissingCount, c.hasChanged, c.isUrgent = 0, true, c.isUrgent || isDeleted
 			}
 		}
 	})

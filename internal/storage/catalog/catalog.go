@@ -323,9 +323,9 @@ func (s *Show) MarkEnded() {
 // IsArchived reports whether the show has ended and the archive has all of it.
 func (s *Show) IsArchived() bool { return s.HasEnded && s.ArchivedRevision == s.Revision }
 
-// IsSettled reports whether the show is archived, the webhook has reported that, and no part of it can still be saved.
-func (s *Show) IsSettled(now time.Time) bool {
-	awaitsParts := s.Timeline != nil && slices.ContainsFunc(s.Timeline.Segments, func(segment Segment) bool { return segment.AwaitsParts(now) })
+// IsSettled reports whether the show is archived, the webhook has reported that, and no search for its parts is left.
+func (s *Show) IsSettled() bool {
+	awaitsParts := s.Timeline != nil && slices.ContainsFunc(s.Timeline.Segments, func(segment Segment) bool { return segment.MissingCount > 0 })
 	return s.IsArchived() && s.NotifiedRevision == s.Revision && !awaitsParts
 }
 
@@ -345,7 +345,7 @@ func (s *Show) MarkArchived(plan *SegmentPlan, missingCount int, gaps []recordin
 // CloseArchived drops the timelines that the archive has and that can no longer change.
 func (c *Catalog) CloseArchived(now time.Time) (hasChanged bool) {
 	for _, show := range c.Shows {
-		if show.Timeline != nil && show.IsSettled(now) && now.Sub(show.Timeline.LastWriteTime) > closeDelay+c.BacklogDelay {
+		if show.Timeline != nil && show.IsSettled() && now.Sub(show.Timeline.LastWriteTime) > closeDelay+c.BacklogDelay {
 			show.Timeline, hasChanged = nil, true
 		}
 	}

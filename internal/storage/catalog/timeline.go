@@ -160,7 +160,7 @@ type Segment struct {
 	Revision         uint64 `json:"revision"`
 	ArchivedRevision uint64 `json:"archived_revision,omitempty"`
 	// MissingCount counts the named parts that were not saved when it was archived, and Gaps is from then too.
-	// It becomes 0 once no replica of a deleted channel can have them.
+	// It becomes 0 after a search that has started when they could no longer be saved.
 	MissingCount int             `json:"missing_count,omitempty"`
 	Gaps         []recording.Gap `json:"gaps,omitempty"`
 }
