@@ -30,7 +30,7 @@ type Status struct {
 type Work struct {
 	Hosts       []Host `json:"hosts,omitempty"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
-	// UnlistedChannelCount is the sum of replica.Service.CountUnlistedChannels and ingest.Service.CountUnreportedDeletions.
+	// UnlistedChannelCount is the sum of replica.Service.CountUnlistedChannels, ingest.Service.CountUnreportedDeletions, and the pending deletions and handovers of shows.Service.
 	UnlistedChannelCount int `json:"unlisted_channel_count,omitempty"`
 }
 
