@@ -171,6 +171,10 @@ func (e *exchange) writeVideoChunks(output *httpserver.Output, current *view, no
 			if stream.gapCause != 0 || e.isSubstituteBehind(next, now) {
 				return stream.substitute
 			}
+			// A derived rendition has no chunks, so the change needs the whole part that starts with this keyframe.
+			if next != nil && next.Keyframe && next.FirstFrame == sent.cursor.nextFrame && current.hasRecentDerivedPart(stream.substitute) {
+				break
+			}
 		}
 		if next == nil || next.FirstFrame > sent.cursor.nextFrame || !e.maySend(next, current, now) {
 			break

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/delivery/httpserver"
@@ -65,13 +66,23 @@ func (e *exchange) canCarry(formats *formats, track media.Track, now time.Time) 
 // does too. It returns the view to use.
 func (e *exchange) applySubstitute(output *httpserver.Output, current *view, position int, now time.Time) *view {
 	track, slot := e.push.substitute, current.window[position]
-	isArriving := slot.loadPart(track) != nil || position > 0 && current.window[position-1].loadPart(track) != nil
+	isArriving := slot.loadPart(track) != nil || position > 0 && current.window[position-1].loadPart(track) != nil ||
+		current.window[:position].hasRecentDerivedPart(track)
 	if !slot.startsVideo(track) || e.measureCoverage(&e.push.video, slot, e.track) != coverageNone ||
 		e.push.video.cursor.hasSentCapture(slot.entry.CaptureTime) || !isArriving && current.reachable.Contains(e.track) && slot.startsVideo(e.track) {
 		return current
 	}
 	e.switchTrack(output, track, slot.entry.Index, now)
 	return e.channel.requireVideo(current, track, slot.entry.Index, now)
+}
+
+// hasRecentDerivedPart reports whether a transcoder delivers track. Its parts can arrive several entries after their own.
+func (w window) hasRecentDerivedPart(track media.Track) bool {
+	const recentSlotCount = 4
+	return slices.ContainsFunc(w[max(0, len(w)-recentSlotCount):], func(slot *slot) bool {
+		trackEntry, _ := slot.entry.FindTrack(track)
+		return trackEntry.IsDerived && slot.loadPart(track) != nil
+	})
 }
 
 // switchTrack continues the video on track, from index. TrackIndex ends it.
