@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/control/cluster"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // addTightCapLinks starts sixteen links of unequal size and distance, with large packets. It returns the cap of which their audio takes 93%.
@@ -65,27 +66,52 @@ func TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo(t *testing.T) {
 	assert.Zero(t, longer.withheldAt, "the last time that video was withheld")
 }
 
-// The second link sheds video under a short cap of its own, during which its path becomes longer.
+// assertLongerPathRegainsVideo keeps the audio to cappedPeers late. The link to peer sheds video
+// under a short cap of its own, during which its path becomes longer.
+func assertLongerPathRegainsVideo(t *testing.T, peer cluster.Node, cappedPeers ...cluster.Node) {
+	self, n := cluster.Node{Region: "east", Site: "east"}, newNetwork(t, 0)
+	n.forward.lateAudio = &LateAudio{}
+	var loads []*workload
+	for _, destination := range append(cappedPeers, peer) {
+		w := n.startWorkload(80 * ms)
+		w.sender.config.Destination = FindDestination(self, destination)
+		loads = append(loads, w)
+	}
+	for _, w := range loads {
+		w.addChannels(10, ladder)
+	}
+	capped, longer := loads[:len(cappedPeers)], loads[len(cappedPeers)]
+	for _, w := range capped {
+		w.sender.path = &path{conditions: conditions{mbps: 5 * audioMbps}}
+	}
+	n.runUntil(faultStart)
+	n.forward.conditions = conditions{mbps: 30 * audioMbps, delay: 120 * ms}
+	n.runUntil(faultStart + 4*time.Second)
+	require.NotEqual(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff under the short cap")
+	n.forward.conditions = conditions{delay: 120 * ms}
+	n.runUntil(n.now + recoveryTime)
+	for _, w := range capped {
+		require.True(t, w.sender.connection.hasLateAudio())
+	}
+	assert.Equal(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff after the short cap")
+}
+
 func TestLongerPathRegainsVideoWhileAnotherDestinationHasLateAudio(t *testing.T) {
-	self := cluster.Node{Region: "east", Site: "east"}
 	for _, cappedPeer := range []cluster.Node{{Region: "east", Site: "nyc"}, {Region: "eu", Site: "eu"}} {
 		t.Run(cappedPeer.Site, func(t *testing.T) {
-			n := newNetwork(t, 0)
-			n.forward.lateAudio = &LateAudio{}
-			capped, longer := n.startWorkload(80*ms), n.startWorkload(80*ms)
-			capped.sender.config.Destination = FindDestination(self, cappedPeer)
-			longer.sender.config.Destination = FindDestination(self, cluster.Node{Region: "east", Site: "bos"})
-			capped.addChannels(10, ladder)
-			longer.addChannels(10, ladder)
-			capped.sender.path = &path{conditions: conditions{mbps: 5 * audioMbps}}
-			n.runUntil(faultStart)
-			n.forward.conditions = conditions{mbps: 30 * audioMbps, delay: 120 * ms}
-			n.runUntil(faultStart + 4*time.Second)
-			require.NotEqual(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff under the short cap")
-			n.forward.conditions = conditions{delay: 120 * ms}
-			n.runUntil(n.now + recoveryTime)
-			require.True(t, capped.sender.connection.hasLateAudio())
-			assert.Equal(t, NoCutoff, longer.sender.getStatus().Cutoff, "the cutoff after the short cap")
+			assertLongerPathRegainsVideo(t, cluster.Node{Region: "east", Site: "bos"}, cappedPeer)
 		})
 	}
+}
+
+func TestLongerPathRegainsVideoWhileTwoOtherDestinationsHaveLateAudio(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-37", func(t *testing.T) {
+		assertLongerPathRegainsVideo(t, cluster.Node{Region: "east", Site: "bos"}, cluster.Node{Region: "east", Site: "nyc"}, cluster.Node{Region: "eu", Site: "eu"})
+	})
+}
+
+func TestLongerPathRegainsVideoWhileAnotherSiteOfItsRemoteRegionHasLateAudio(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-37", func(t *testing.T) {
+		assertLongerPathRegainsVideo(t, cluster.Node{Region: "eu", Site: "paris"}, cluster.Node{Region: "eu", Site: "london"})
+	})
 }
