@@ -27,7 +27,7 @@ Audio blocks are the media clock. The device's drift is a slow change of the cap
 | An AudioWorklet | 34 ms, 94 ms | 298 ms, 531 ms |
 | `MediaStreamTrackProcessor`, with resampling in the page | −9 ms, −15 ms | 306 ms, 824 ms |
 
-Each is one run. The worklet was chosen first because every browser has it, and it passed every short test with 12 to 18 ms. The likely cause of its growth is the buffer between the track and the AudioContext, which has no timestamps. That is unconfirmed: eight stalls of 80 ms in a run of 30 s did not reproduce it. The worklet remains for browsers without the processor.
+Each is one run. The worklet was chosen first because every browser has it, and it passed every short test with 12 to 18 ms. The likely cause of its growth is the buffer between the track and the AudioContext, which has no timestamps. Eight stalls of 80 ms in a run of 30 s did not reproduce it, but [stalls of the context itself](bugs/wrong-38-remaining-misalignments.md) later did. The worklet remains for browsers without the processor.
 
 Both runs miss the p99 target of 500 ms, which runs of 8 s meet with 300 to 344 ms. Other jobs shared the machine, and the second run showed 17,552 of 18,000 pictures. The cause of the late pictures was not isolated.
 

@@ -11,6 +11,8 @@
 | Answer at once, and wait after the first frames | The gateway would not read for up to 3 s. An encoder that starts on the answer, as OBS does, would then drop frames that it sends today |
 | Correct any burst at the start | A file that is sent faster than real time is the same input, and has no bound |
 
+**On real processes,** one run each, the range up to 0.5 s after the reconnect had none of the new encoder's audio frames before the fix, and 38 after it. Viewers and the recording got every frame in both runs, and with an encoder that starts on the answer.
+
 **Cost.** An encoder that starts with a burst is live 50 ms after its end. The queue holds at most twice the wait in media time. The burst's frames now state their real age, so the oldest may only be recorded.
 
 **Test.** `TestEncoderThatRestartsBehindABacklogKeepsItsCaptureTimes`.
