@@ -43,6 +43,6 @@ Its entries have no cluster ID, and were taken for production's if their generat
 
 **Cost.** If nodes of 5237dcef run in a cluster that this release has restored, against the procedure, a later restore does not list their shows of generations that no record names. Their files stay.
 
-**No fix.** If 5237dcef restored production too, neither cluster's entries have an ID, and both can have any generation of the range.
+**No fix.** If 5237dcef restored production too, neither cluster's entries have an ID, and both can have any generation of the range. The same holds for a test whose floor is in the original cluster's range. `TestRestoreTakesNothingOfAnEarlierReleasesTestInTheRangeOfAnEarlierRelease` is the expected failure.
 
 **Test.** `TestRestoreTakesNothingOfAnEarlierReleasesTestOfABackupFromBeforeThePreviousRestore`, which was the expected failure.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 func TestRestoreTakesNothingOfAnEarlierTestOfABackup(t *testing.T) {
@@ -56,6 +58,11 @@ func TestRestoreTakesNothingOfATestOfABackupFromBeforeThePreviousRestore(t *test
 
 func TestRestoreTakesNothingOfAnEarlierReleasesTestOfABackupFromBeforeThePreviousRestore(t *testing.T) {
 	requireNoShowOfAnOldBackupsTest(t, 26_000, false, true)
+}
+
+// The test's generation is among those of a production whose entries have no cluster ID either.
+func TestRestoreTakesNothingOfAnEarlierReleasesTestInTheRangeOfAnEarlierRelease(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-41", func(t *testing.T) { requireNoShowOfAnOldBackupsTest(t, 10_000, false, true) })
 }
 
 // requireNoShowOfAnOldBackupsTest restores production twice, and tests the first backup in between. With isEarlierRelease, the test's entries lack the cluster ID.
