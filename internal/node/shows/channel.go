@@ -39,6 +39,8 @@ type channel struct {
 	hasNewRecord atomic.Bool
 	// isDeleted is from the last step.
 	isDeleted atomic.Bool
+	// mayHaveMissedDeletion is true from the node's start until catchUpWithArchive, unless the disk knows of the deletion.
+	mayHaveMissedDeletion atomic.Bool
 	// knownRecord is nil until the directory, the disk or a peer has had one.
 	knownRecord atomic.Pointer[knownRecord]
 	// dormantUntil is in Unix nanoseconds, and wokenAt the last time that something may have caused work.
@@ -263,6 +265,9 @@ func (c *channel) updateHold(isListed, hasUnsavedEntries bool) {
 func (c *channel) step(ctx context.Context, isCataloger bool) (hasAdvanced bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if err := c.catchUpWithArchive(ctx); err != nil {
+		return false, err
+	}
 	var needsSave bool
 	if c.update(func() { needsSave = c.needsSave }); needsSave {
 		_, err = c.save(ctx)

@@ -86,6 +86,7 @@ func (s *Service) loadCatalogs() error {
 		c := s.requireChannel(file.channelKey)
 		c.catalog, c.hasCopy, c.saved = loaded, true, describeSaved(loaded, len(file.Catalog))
 		c.mergeKnownRecord(file.Record)
+		c.mayHaveMissedDeletion.Store(file.Record != nil && file.Record.DeletedAt.IsZero())
 		s.inferArchiveUse(loaded)
 	}
 	return err

@@ -64,6 +64,7 @@ func (s *Service) discoverDeletedChannel(stream replication.StreamID, loaded []*
 		return loaded
 	}
 	created := s.requireChannel(key)
+	created.mayHaveMissedDeletion.Store(true)
 	created.mergeKnownRecord(&known)
 	return append(loaded, created)
 }
