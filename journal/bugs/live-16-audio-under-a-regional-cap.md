@@ -32,8 +32,16 @@ WHIP was not run. It uses the same gateway and publisher as RTMP and SRT.
 
 ## What failed, and what is open
 
-- **Twice the audio bitrate is not enough for a region with one channel.** At 0.18 Mbit/s the audio link sent 124 kbit/s, and idle links 65: heartbeats, acknowledgements, Raft and reports. That fixed cost does not grow with the channels. Longer intervals for acknowledgements would gain an estimated 30 kbit/s, which does not reach 128, and longer heartbeats would slow every failover. Neither was built.
+- **Twice the audio bitrate is not enough for a region with one channel.** At 0.18 Mbit/s the audio link sent 124 kbit/s, and idle links 65: heartbeats, acknowledgements, Raft and reports. That fixed cost does not grow with the channels. Longer intervals for acknowledgements would gain an estimated 30 kbit/s, which does not reach 128, and longer heartbeats would slow every failover.
 - A later count by link, under a cap of 0.16 Mbit/s, gave 62 kbit/s for the region's controller, registry and two edges, and 98 for the one link with audio. The regional node's other links took 29. About 30 links each send 1 to 12 kbit/s, so no single change closes the gap. The expected failure had come to pass with its 8 links, and now has 18, whose traffic matches that count.
+- The longer intervals were then built as an experiment: acknowledgements every 60 ms and heartbeats every 300 ms, which makes a silence take 0.9 s to detect and not 0.3. With a native host in the capped region and viewers elsewhere, the table below gives one viewer's audio in 25 s, from one run each. At 0.128 Mbit/s it fails either way, so the change was dropped. What remains is the count above: the audio's own link takes 98 of the 128 kbit/s, and the region's other links 91.
+
+  | Cap in Mbit/s | Audio played, s | With longer intervals | Longest silence, s | With longer intervals |
+  |--:|--:|--:|--:|--:|
+  | 0.128 | 4.4 | 6.7 | 8.8 | 9.3 |
+  | 0.16 | 22.5 | 22.9 | 1.1 | 1.2 |
+  | 0.2 | 23.2 | 23.3 | 1.0 | 0.8 |
+
 - A margin on the whole budget would have cost every large link up to 30%. It applies only to steps of 30% or more of a link's demand.
 - The first margin applied to every later raise, also of lowest renditions. One run of `capped-region` then had 410 s of audio-only viewing. With the margin on the failed step alone, three runs had 198 to 246 s and a bitrate share of 0.81 to 0.84, alternating with 185 to 363 s and 0.79 to 0.84 for 5237dcef. Twelve simulated seeds showed no difference between the three versions.
 - At 0.4 to 0.5 Mbit/s the lowest rendition still stopped up to four times in a run's 70 s, before both links had their margins.

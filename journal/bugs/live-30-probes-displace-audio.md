@@ -34,4 +34,6 @@ In the run with 32 s, video returned 6.5 s after the short cap, which misses P4.
 
 **Open.** With a queue of 50 ms and audio at 90%, the worst delay is 1.3 to 3.3 s, against about 6 s and lost parts before. The run on separate machines was not repeated. Separate caps on two destinations still count as one at the sender.
 
+**An attempt at that remainder (LIVE-37).** Links behind one bottleneck see its whole queue, so a link with 40 ms less delay above its base than the late links was exempted. In simulation, a path that gained 120 ms then regained its video beside two capped sites, and beside a capped site of its remote region. With 180 ms, against queues of 200 ms, both cases still failed. Six seeds of the shared caps passed. It was dropped: the delay alone cannot tell a longer path from a queue, and a late link whose own path has grown would exempt the links that displace its audio. One simulation of that case showed no difference, and it was not run on processes. Expected to fail: `TestLongerPathRegainsVideoWhileTwoOtherDestinationsHaveLateAudio`, `TestLongerPathRegainsVideoWhileAnotherSiteOfItsRemoteRegionHasLateAudio`.
+
 **Tests.** `TestAudioThatBarelyFitsASharedCapStaysTimely`, now with both kinds of queue and links that share their sender or their receiver, `TestLongerPathRegainsVideoWhileAnotherDestinationHasLateAudio` and `TestLateAudioOfAnotherLinkCostsALongerLossyPathNoVideo`.
