@@ -101,6 +101,17 @@ func TestNotificationOutlastsAReceiverThatFailsForAnHour(t *testing.T) {
 	}
 }
 
+func TestQueueLimitAppliesWhileANotificationIsRetried(t *testing.T) {
+	failing := startReceiver(t, http.StatusBadGateway)
+	outbox := runOutbox(startNodes(t).Node("a"), failing.setting)
+	outbox.Send(Notification{Channel: "show", Time: time.Now()})
+	failing.requireIndex(t, 0)
+	for index := range uint64(maxPendingCount + 10) {
+		outbox.Send(Notification{Channel: "show", Time: time.Now(), PartIndex: index})
+	}
+	require.Eventually(t, func() bool { return len(outbox.merge("show", queue{}).Queue.Pending) == maxPendingCount }, 20*time.Second, 10*time.Millisecond)
+}
+
 func TestConfirmedTargetAppliesOnANodeWithAStaleDirectory(t *testing.T) {
 	for name, staleSetting := range map[string]json.RawMessage{"no target": nil, "earlier target": startReceiver(t, http.StatusOK).setting} {
 		t.Run(name, func(t *testing.T) {

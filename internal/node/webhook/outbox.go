@@ -294,16 +294,16 @@ func (o *Outbox) findRetryAge(notification Notification) time.Duration {
 }
 
 // deliver posts notification until the receiver accepts it, or until it is older than findRetryAge and the other
-// replicas have had time to take over. It returns false if ctx ends or another replica settles it first.
+// replicas have had time to take over. It returns false if ctx ends, another replica settles it first, or the queue exceeds maxPendingCount.
 func (o *Outbox) deliver(ctx context.Context, state *channelState, notification Notification) bool {
-	isSettled := func() bool {
+	isObsolete := func() bool {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		return state.isSettled(notification)
+		return state.isSettled(notification) || len(state.Pending) > maxPendingCount
 	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		target, isKnown := o.sender.findTarget(ctx)
-		if isSettled() {
+		if isObsolete() {
 			return false
 		}
 		failure := ""
