@@ -67,7 +67,7 @@ func (c *channel) listArchived(show *catalog.Show) (_ replay.Listing, isComplete
 	}
 	quietTime := now.Sub(show.Timeline.LastWriteTime)
 	return listing, show.HasEnded && quietTime >= quietDuration && !slices.ContainsFunc(segments, func(segment catalog.Segment) bool {
-		return !segment.IsArchived() || segment.AwaitsParts(now) && quietTime < maxPartWait
+		return !segment.IsArchived() || c.service.isInOtherStore(&segment) || segment.AwaitsParts(now) && quietTime < maxPartWait
 	})
 }
 

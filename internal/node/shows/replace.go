@@ -127,6 +127,11 @@ func (c *channel) replaceSegment(ctx context.Context, job segmentJob) error {
 	if planned == nil || err != nil {
 		return err
 	}
+	if c.isOnlyInOtherStore(planned) {
+		// Files with a slate would keep a later copy of that store from filling the gap.
+		c.markArchived(planned.segmentJob, planned.input, replay.ListExpiredGaps(planned.plan))
+		return nil
+	}
 	if lacksMedia := planned.LacksContent || planned.LacksFrames; lacksMedia && planned.AddsContent || planned.LacksContent && !planned.isLast {
 		return c.splitShow(job.showID, job.plan.Number)
 	}

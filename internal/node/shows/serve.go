@@ -122,13 +122,14 @@ func (s *Service) serveCalls() {
 // Summary is a show without its timeline.
 type Summary struct {
 	catalog.Show
-	// HasReplay is false once a show has expired without an archive.
+	// HasReplay is false once a show has expired without an archive, or a restore has lost its media.
 	HasReplay bool `json:"has_replay"`
 	// ArchiveURL is that of the multivariant playlist, or empty without an archive.
 	ArchiveURL string `json:"archive_url,omitempty"`
 }
 
 func (c *channel) handleList(ctx context.Context, _ channelKey) ([]byte, error) {
+	_ = c.markLostSegments(ctx, "") // A show keeps its replay until its segments are known to be lost.
 	response, err := c.encodeList()
 	// The figures of an answer then survive the loss of this node.
 	var figures exchangeMessage
@@ -159,7 +160,7 @@ func (c *channel) hasReplay(show *catalog.Show) bool {
 	if c.service.archive != nil {
 		return show.Timeline != nil || show.IsArchived()
 	}
-	return show.Timeline != nil && !c.hasExpired(&show.Timeline.Segments[len(show.Timeline.Segments)-1])
+	return show.Timeline != nil && !show.Timeline.IsLost() && !c.hasExpired(&show.Timeline.Segments[len(show.Timeline.Segments)-1])
 }
 
 func (c *channel) hasExpired(segment *catalog.Segment) bool {
@@ -181,6 +182,10 @@ type fileRequest struct {
 }
 
 func (c *channel) handleReadFile(ctx context.Context, request fileRequest) ([]byte, error) {
+	// Only the description states gaps. The build of a segment has its own error for a slot whose state is unknown.
+	if err := c.markLostSegments(ctx, request.ShowID); err != nil && request.Name == replay.DescriptionName {
+		return nil, err
+	}
 	if c.isGrowingListing(request) {
 		// Another replica may have listed more, and after a pause this one does not yet know that it is behind.
 		if err := c.advance(ctx, true); err != nil {

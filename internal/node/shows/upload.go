@@ -119,7 +119,7 @@ func (c *channel) listSegmentJobs() (jobs []segmentJob) {
 			c.uploader.recheckedCount = 0
 		}
 	}
-	return jobs
+	return append(jobs, c.listOtherStoreJobs()...)
 }
 
 // errStore marks a failure of the archive itself.
@@ -182,7 +182,7 @@ func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
 		if err := c.createSegment(ctx, job); !errors.Is(err, errStore) {
 			return err
 		}
-	} else if job.plan.IsArchived() {
+	} else if job.plan.IsArchived() && !c.service.isInOtherStore(&job.plan.Segment) {
 		isLastSearch := !c.canGetParts(job.plan)
 		input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, job.plan)
 		if err != nil {
@@ -287,6 +287,7 @@ func (c *channel) markArchived(job segmentJob, input *replay.Input, gaps []recor
 	c.uploader.hasUnpublished = true
 	c.update(func() {
 		if show := c.catalog.FindShow(job.showID); show != nil && show.Timeline != nil {
+			job.plan.StoreID = c.service.getStoreID()
 			show.MarkArchived(job.plan, input.CountMissingSlots(), gaps)
 			c.hasChanged = true
 		}

@@ -18,7 +18,12 @@ func (c *Catalog) AddArchived(archived []*Show) (hasChanged bool) {
 	for _, show := range archived {
 		position, found := slices.BinarySearchFunc(c.Shows, show.First, func(own *Show, first uint64) int { return cmp.Compare(own.First, first) })
 		switch {
-		case slices.ContainsFunc(c.Shows[max(position-1, 0):min(position+1, len(c.Shows))], show.isOfOtherLog), found && c.Shows[position].Next >= show.Next:
+		case slices.ContainsFunc(c.Shows[max(position-1, 0):min(position+1, len(c.Shows))], show.isOfOtherLog):
+			continue
+		case found && c.Shows[position].Next >= show.Next:
+			own := &c.Shows[position].Audience
+			hasChanged = hasChanged || show.Audience.SumViewerSeconds() > own.SumViewerSeconds()
+			own.Merge(show.Audience)
 			continue
 		case found:
 			show.Audience.Merge(c.Shows[position].Audience)
@@ -82,13 +87,15 @@ func (s *Show) isOfOtherLog(other *Show) bool {
 	return s.ID != other.ID && s.First < other.Next && other.First < s.Next && (s.LastIndexTime.Before(other.Start) || other.LastIndexTime.Before(s.Start))
 }
 
-// PutListed adds summary to a list of complete shows, unless the list has a longer version of it.
+// PutListed adds summary to a list of complete shows, unless the list has a longer version of it. The more complete figures stay.
 func (c *Catalog) PutListed(summary *Show) {
 	if listed := c.FindShow(summary.ID); listed == nil {
 		c.Shows = append(c.Shows, summary)
 		slices.SortStableFunc(c.Shows, func(a, b *Show) int { return cmp.Compare(a.First, b.First) })
 	} else if !listed.End.After(summary.End) || listed.First == summary.First && listed.Next == summary.Next {
+		audience := listed.Audience
 		*listed = *summary
+		listed.Audience.Merge(audience)
 	}
 }
 
@@ -102,7 +109,11 @@ func (c *Catalog) FindVersion(show *Show) *Show {
 
 // AddVersion returns the content of the catalog in the files of the open show. It keeps each version in stored that has entries
 // of another log, as a restored cluster can have written. isListed is true if the playlists have show, which is then the last one.
+// The figures of show become the more complete ones of its versions.
 func AddVersion(stored []*Show, show *Show, isListed bool) Catalog {
+	for _, version := range stored {
+		show.Audience.Merge(version.Audience.Clone())
+	}
 	versions := slices.DeleteFunc(slices.Clone(stored), func(version *Show) bool {
 		last := version.Next - 1
 		return last < show.Next && !slices.ContainsFunc(show.Timeline.Skips, func(skipped Span) bool { return skipped.First <= last && last < skipped.Next })
@@ -259,7 +270,7 @@ func (s *Show) mergeProgress(other *Show) {
 	for index, archived := range other.Timeline.Segments {
 		own := s.Timeline.FindSegment(other.Timeline.FirstNumber + index)
 		if own != nil && own.FirstIndex == archived.FirstIndex && own.ArchivedRevision < archived.ArchivedRevision && archived.ArchivedRevision <= own.Revision {
-			own.ArchivedRevision, own.MissingCount, own.Gaps = archived.ArchivedRevision, archived.MissingCount, archived.Gaps
+			own.ArchivedRevision, own.StoreID, own.MissingCount, own.Gaps = archived.ArchivedRevision, archived.StoreID, archived.MissingCount, archived.Gaps
 		}
 	}
 	isUploaded := !slices.ContainsFunc(s.Timeline.Segments, func(segment Segment) bool { return !segment.IsArchived() })

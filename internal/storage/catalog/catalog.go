@@ -329,7 +329,7 @@ func (s *Show) IsSettled() bool {
 	return s.IsArchived() && s.NotifiedRevision == s.Revision && !awaitsParts
 }
 
-// MarkArchived records that the archive has the files of plan, which lack missingCount slots. The show must be open.
+// MarkArchived records that the archive with plan.StoreID has the files of plan, which lack missingCount slots. The show must be open.
 func (s *Show) MarkArchived(plan *SegmentPlan, missingCount int, gaps []recording.Gap) {
 	segment := s.Timeline.FindSegment(plan.Number)
 	if segment == nil {
@@ -339,7 +339,7 @@ func (s *Show) MarkArchived(plan *SegmentPlan, missingCount int, gaps []recordin
 		// The files have changed without a new entry.
 		s.Revision++
 	}
-	segment.ArchivedRevision, segment.MissingCount, segment.Gaps = plan.Revision, missingCount, gaps
+	segment.ArchivedRevision, segment.StoreID, segment.MissingCount, segment.Gaps = plan.Revision, plan.StoreID, missingCount, gaps
 }
 
 // CloseArchived drops the timelines that the archive has and that can no longer change.

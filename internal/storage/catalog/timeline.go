@@ -159,6 +159,11 @@ type Segment struct {
 	// Revision rises with each entry that changes the segment. The archive has ArchivedRevision.
 	Revision         uint64 `json:"revision"`
 	ArchivedRevision uint64 `json:"archived_revision,omitempty"`
+	// StoreID is a hash of the URL under which ArchivedRevision was written, or 0 if an earlier release has written it.
+	StoreID uint32 `json:"store_id,omitempty"`
+	// CheckedClusterID is that of the last restored cluster without an archive that has compared Sources with its log. IsLost is true if that has none of them.
+	CheckedClusterID uint64 `json:"checked_cluster_id,omitempty"`
+	IsLost           bool   `json:"lost,omitempty"`
 	// MissingCount counts the named parts that were not saved when it was archived, and Gaps is from then too.
 	// It becomes 0 after a search that has started when they could no longer be saved.
 	MissingCount int             `json:"missing_count,omitempty"`
@@ -184,6 +189,7 @@ func (s *Segment) ListRenditions() []media.Track {
 }
 
 func (s *Segment) addSource(index uint64) {
+	s.IsLost = false
 	if last := len(s.Sources) - 1; last >= 0 && s.Sources[last].Next >= index {
 		s.Sources[last].Next = index + 1
 	} else {
@@ -496,6 +502,17 @@ func (s *Show) OmitSegmentsBefore(cutoff time.Time) *Show {
 	timeline.dropSegmentsBefore(cutoff)
 	view.Timeline = &timeline
 	return &view
+}
+
+// IsLost reports whether a restore has lost every frame of the timeline.
+func (t *Timeline) IsLost() (isLost bool) {
+	for index := range t.Segments {
+		segment := &t.Segments[index]
+		if isLost = isLost || segment.IsLost; !segment.IsLost && len(segment.Sources) > 0 {
+			return false
+		}
+	}
+	return isLost
 }
 
 // FindSegment returns the segment with number, or nil.
