@@ -15,4 +15,4 @@
 
 **Cost.** Four copies of the catalog for each replaced replica of a channel that has had a show, and one optional field in the exchange. A node of an earlier release sends none. If a successor is asked before the copy arrives, it can still answer without the earlier shows until then.
 
-**Tests.** `TestSuccessorsListTheShowsWhenEveryReplicaIsReplacedAtOnce` and `TestReplacedReplicaKeepsItsCatalogUntilItsSuccessorsHaveIt` failed before.
+**Tests.** `TestSuccessorsListTheShowsWhenEveryReplicaIsReplacedAtOnce` and `TestReplacedReplicaKeepsItsCatalogUntilItsSuccessorsHaveIt` failed before. The tester's case depends on timing: it showed the bug in one of three runs before, and in none of three afterwards.

@@ -8,4 +8,4 @@
 
 **Cost.** Parts that are never saved hold expiry for up to a segment, a search interval and a checkpoint interval longer. A cataloger of an earlier release never resets the count, so an upgraded replica can hold expiry until that one is upgraded or has closed the show.
 
-**Tests.** `TestLatePartsAreArchivedAfterAnOutageBeyondTheBacklogReach` failed before, for the store and for the cluster. `TestPartsThatAreNeverSavedHoldNoExpiryAfterTheBacklogReach` checks that the hold ends.
+**Tests.** `TestLatePartsAreArchivedAfterAnOutageBeyondTheBacklogReach` failed before, for the store and for the cluster. `TestPartsThatAreNeverSavedHoldNoExpiryAfterTheBacklogReach` checks that the hold ends. The tester's case now holds.
