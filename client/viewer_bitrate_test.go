@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"encoding/json"
+	"net/http"
 	"testing"
 	"time"
 
@@ -32,5 +34,32 @@ func TestHLSViewerRequestsNoSessionWhileThePartsFitTheirBitrate(t *testing.T) {
 		v.play(0)
 		v.finish(time.Minute)
 		assert.Len(t, v.statuses, 1)
+	}, client.ProtocolHLS)
+}
+
+func TestHLSViewerWhoWaitedForTheShowReplacesItsFirstBitrates(t *testing.T) {
+	testProtocols(t, func(t *testing.T, v *viewing) {
+		v.maxBitrate = 4_000_000
+		v.createViewer(client.ProtocolHLS)
+		startTime := time.Now().Add(2 * time.Second)
+		for _, edge := range v.show.edges {
+			edge.admit = func(writer http.ResponseWriter) bool {
+				session := edge.buildSession()
+				if time.Since(startTime) > 4*time.Second {
+					return false
+				} else if time.Now().Before(startTime) {
+					session.Position, session.Tracks = nil, nil
+				}
+				for index := range session.Tracks {
+					session.Tracks[index].Bitrate *= 3
+				}
+				return assert.NoError(t, json.NewEncoder(writer).Encode(session))
+			}
+		}
+		v.play(9 * time.Second)
+		assert.Equal(t, client.Rung(1), v.viewer.Status().Rung)
+		time.Sleep(40 * time.Second)
+		assert.Equal(t, client.Rung(0), v.viewer.Status().Rung)
+		v.finish(0)
 	}, client.ProtocolHLS)
 }

@@ -25,6 +25,8 @@ const (
 	// bitrateTolerance times the bitrate by the size of maxExcessDuration, which allows for keyframes.
 	bitrateTolerance  = 1.5
 	maxExcessDuration = 2 * time.Second
+	// The first session of a show has the bitrates of one part, so an LL-HLS viewer who has waited for it refreshes after 1 to 2 firstRefreshDelay.
+	firstRefreshDelay = 10 * time.Second
 	// From slowRoundTrip on, a join opens a spare connection in case its first rendition is too high.
 	slowRoundTrip = 50 * time.Millisecond
 	// probeTimeout, plus two round trips, limits the share of a slow link that a probe takes from audio.
@@ -35,6 +37,8 @@ const (
 type sessionState struct {
 	// sessionTime is when the session was last requested, and fallbackTime when a slate last arrived.
 	sessionTime, fallbackTime time.Duration
+	// firstRefreshTime is when a session is due for the bitrates of a new show, or 0.
+	firstRefreshTime time.Duration
 	// edgeRoundTrip is what the edge measured at the last session.
 	edgeRoundTrip time.Duration
 	// spareTime is when a spare connection was last dialled, or 0 if a stream has taken it.
@@ -73,7 +77,9 @@ func (v *Viewer) start(ctx context.Context) error {
 	now := v.readClock()
 	v.checkTime, v.route.acceptTime, v.route.audioEdgeURL = now, now, session.Edge.URL
 	if !session.waitTime.IsZero() {
-		v.reporter.joinTime = now - session.roundTrip
+		if v.reporter.joinTime = now - session.roundTrip; v.options.Protocol == ProtocolHLS {
+			v.firstRefreshTime = now + firstRefreshDelay + rand.N(firstRefreshDelay)
+		}
 	}
 	v.reporter.scheduleFirst(now, session.ReportSchedule)
 	v.setStartPosition(now, session.Position)
@@ -165,7 +171,8 @@ func (v *Viewer) startBackgroundRequests(now time.Duration) {
 	v.startReturn(now)
 	// LL-HLS has no heartbeat, so a viewer without audio asks for the edge's state, once.
 	stateTime := v.audioTime + availabilityRefreshInterval
-	if now-v.sessionTime >= interval || v.options.Protocol == ProtocolHLS && now >= stateTime && v.sessionTime < stateTime {
+	isDue := func(dueTime time.Duration) bool { return now >= dueTime && v.sessionTime < dueTime }
+	if now-v.sessionTime >= interval || v.options.Protocol == ProtocolHLS && (isDue(stateTime) || isDue(v.firstRefreshTime)) {
 		v.sessionTime = now
 		target := v.requester.channelPath + "session?" + formatTLSQuery(edgeURL) + "from=" + strconv.FormatUint(v.nextAudio, 10)
 		conn := v.sessionConn

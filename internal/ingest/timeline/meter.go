@@ -14,6 +14,9 @@ const (
 	burstRatio  = 1.5
 	// inheritedWindow is the weight of an earlier origin's bitrate, which keeps the first keyframe from doubling the mean.
 	inheritedWindow = 4 * time.Second
+	// minKeyframeWindow is the least time over which the first keyframe counts. It is below any usual keyframe
+	// interval, because an encoder at a constant bitrate makes the pictures after that keyframe smaller than later ones.
+	minKeyframeWindow = 600 * time.Millisecond
 	// frameRateDecay gives the frame rate of a transcoder's source a time constant of 10 parts.
 	frameRateDecay = 0.9
 	// minLongIntervalCount distinguishes a low frame rate from one gap.
@@ -42,6 +45,8 @@ type trackMeter struct {
 	lastKeyframeAt, keyframeInterval time.Duration
 	// recentBits and recentSeconds are decaying sums over the track's parts.
 	recentBits, recentSeconds float64
+	// keyframeSize is that of the latest keyframe in a part, in bytes.
+	keyframeSize int
 	// burstBitrate is the recent bitrate of the pictures that are not keyframes.
 	burstBitrate float64
 	// countedFrames and countedSeconds are the same with frameRateDecay.
@@ -98,7 +103,9 @@ func (m *trackMeter) addPart(frames []*frame, duration time.Duration) {
 	m.recentBits, m.recentSeconds = m.recentBits*bitrateDecay, m.recentSeconds*bitrateDecay+duration.Seconds()
 	m.countedFrames, m.countedSeconds = m.countedFrames*frameRateDecay+float64(len(frames)), m.countedSeconds*frameRateDecay+duration.Seconds()
 	for _, source := range frames {
-		m.recentBits += float64(8 * source.Size)
+		if m.recentBits += float64(8 * source.Size); source.Track.IsVideo() && source.Keyframe {
+			m.keyframeSize = source.Size
+		}
 	}
 	if m.burstBitrate*m.recentSeconds > burstRatio*m.recentBits {
 		// The mean restarts, since the parts of a still picture would keep it too low for 10 s and more.
@@ -115,5 +122,7 @@ func (m *trackMeter) measureBitrate() int {
 	if m.recentSeconds == 0 {
 		return 0
 	}
-	return int(m.recentBits / m.recentSeconds)
+	// The first part alone, which is mostly its keyframe, has up to five times the bitrate.
+	excessBits := min(float64(8*m.keyframeSize), m.recentBits) * max(0, 1-m.recentSeconds/minKeyframeWindow.Seconds())
+	return int((m.recentBits - excessBits) / m.recentSeconds)
 }

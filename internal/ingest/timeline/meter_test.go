@@ -88,3 +88,12 @@ func TestBitrateIsMeasuredAcrossAFailoverUnlessTheHostDeclaresIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBitrateOfTheFirstPartIsNearThatOfTheShow(t *testing.T) {
+	for _, keyframeSeconds := range []int{1, 2, 4} {
+		for _, keyframeDuration := range []float64{0.1, 0.3, 0.5} {
+			video := meteredVideo{random: rand.New(rand.NewPCG(1, 1)), frameRate: 30, keyframeDistance: 30 * keyframeSeconds, keyframeShare: keyframeDuration / float64(keyframeSeconds)}
+			assert.InEpsilon(t, 2_500_000, video.addMedia(2_500_000, targetPartDuration), 0.7, "keyframes of %.1f s every %d s", keyframeDuration, keyframeSeconds)
+		}
+	}
+}
