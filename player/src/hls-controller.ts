@@ -2,8 +2,9 @@
 // brings it back from there. Alone, hls.js keeps the delay that each stall adds,
 // and the slate's tiny parts never raise its bandwidth estimate.
 import type Hls from "hls.js";
-import type { HlsConfig } from "hls.js";
+import type { FragLoadedData, HlsConfig } from "hls.js";
 import { ClusterClock } from "./clock.js";
+import { LevelBitrates } from "./hls-bitrates.js";
 import { MAX_DELAY, Pacer } from "./pacer.js";
 import { limitSignal } from "./session.js";
 import { fetchOk } from "./stream.js";
@@ -15,6 +16,7 @@ const STEER_INTERVAL = 50;
 const PROBE_INTERVAL = 1000;
 const PROBE_TIMEOUT = 250;
 const REQUIRED_PROBE_COUNT = 2;
+const BITRATE_INTERVAL = 500;
 const CLOCK_INTERVAL = 20_000;
 
 /** The hls.js settings that the controller expects. */
@@ -46,6 +48,11 @@ export function controlHls(hls: Hls, targetDelay = DEFAULT_TARGET_DELAY): HlsCon
   const clock = new ClusterClock();
   const pacer = new Pacer(targetDelay);
   const controller = new AbortController();
+  const bitrates = new LevelBitrates(() => hls.levels);
+  const { FRAG_LOADED } = (hls.constructor as typeof Hls).Events;
+  const observeMedia = (_: unknown, data: FragLoadedData) => bitrates.observeMedia(data);
+  const updateBitrates = () => bitrates.update(controller.signal);
+  hls.on(FRAG_LOADED, observeMedia);
   let delay: number | undefined;
   let successCount = 0;
 
@@ -93,6 +100,7 @@ export function controlHls(hls: Hls, targetDelay = DEFAULT_TARGET_DELAY): HlsCon
   const timers = [
     setInterval(steer, STEER_INTERVAL),
     setInterval(ignoreFailure(probe), PROBE_INTERVAL),
+    setInterval(ignoreFailure(updateBitrates), BITRATE_INTERVAL),
     setInterval(ignoreFailure(sampleClock), CLOCK_INTERVAL),
   ];
   ignoreFailure(sampleClock)();
@@ -102,6 +110,7 @@ export function controlHls(hls: Hls, targetDelay = DEFAULT_TARGET_DELAY): HlsCon
     },
     stop() {
       controller.abort();
+      hls.off(FRAG_LOADED, observeMedia);
       timers.forEach(clearInterval);
     },
   };

@@ -1,4 +1,5 @@
 // Refreshes the session of a viewing, and applies it. Times are in ms.
+import { ExcessMeter } from "./excess-meter.js";
 import { SILENCE_TIMEOUT } from "./failover.js";
 import type { Session } from "./protocol.js";
 import { fetchSession } from "./session.js";
@@ -9,12 +10,6 @@ import type { Viewer, ViewerOptions } from "./viewer.js";
 /** A session refresh carries CMCD, and renews the alternates. LL-HLS needs it to learn of available tracks. */
 const SESSION_REFRESH_INTERVAL = 30_000;
 const AVAILABILITY_REFRESH_INTERVAL = 1500;
-/**
- * LL-HLS has bitrates only from sessions. It refreshes once its video has exceeded
- * BITRATE_TOLERANCE times the bitrate by the size of MAX_EXCESS_DURATION, which allows for keyframes.
- */
-const BITRATE_TOLERANCE = 1.5;
-const MAX_EXCESS_DURATION = 2000;
 /** If push delivers nothing for this long after a session arrived, a proxy is buffering or refusing it. */
 const FALLBACK_TIMEOUT = 2500;
 /** From this round trip on, audio has its own connection: leaving a shared one after a collapse of the link takes nearly 2 s. */
@@ -31,8 +26,7 @@ export class SessionKeeper {
   #time = 0;
   /** When the first session arrived during the latest silence of all streams. */
   #arrivalTime = 0;
-  /** The size of the video beyond BITRATE_TOLERANCE, as a duration at its bitrate. */
-  #excessDuration = 0;
+  readonly #excessMeter = new ExcessMeter();
 
   constructor(
     readonly viewer: Viewer,
@@ -78,10 +72,7 @@ export class SessionKeeper {
 
   /** Notices from an LL-HLS part that the bitrates of the last session are too low. */
   observeVideoSize(now: number, { track, data, start, end, index }: Span): void {
-    const sizeDuration = (8000 * data.length) / Math.max(this.viewer.tracks.getBitrate(track), 1);
-    this.#excessDuration = Math.max(0, this.#excessDuration + sizeDuration - BITRATE_TOLERANCE * (end - start));
-    if (this.#excessDuration <= MAX_EXCESS_DURATION) return;
-    this.#excessDuration = 0;
+    if (!this.#excessMeter.addPart(data.length, end - start, this.viewer.tracks.getBitrate(track))) return;
     this.trackChange ??= { index, time: now };
   }
 
