@@ -43,4 +43,6 @@ type VideoSource struct {
 	FrameRate     float64
 	// Bitrate is in bit/s.
 	Bitrate int
+	// KeyframeSize is that of the latest keyframe, in bytes.
+	KeyframeSize int
 }

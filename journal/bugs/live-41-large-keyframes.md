@@ -11,3 +11,17 @@
 **Cost.** With that constant bitrate, viewers on 1.1 and 1.3 times the mean spent 30 s or more on a lower rendition.
 
 **Test.** `TestViewerGetsVideoOnALinkThatCarriesTheMeanBitrateButNotTheKeyframes`.
+
+## The only rendition had such keyframes
+
+With keyframes every 4 s the mean was 505 kbit/s. `transcode: auto` stayed idle, seven of eight viewers on 1.1 to 2 times the mean had no picture, and push viewers had a silence of up to 2.7 s at each keyframe.
+
+**Cause.** The origin judged its source by the mean alone. The edge exempted the lowest rendition from the fix above, and counted no viewer of it as underserved.
+
+**Fix.** `auto` also takes a source whose keyframes need over 500 ms at 600 kbit/s. A viewer whose audio has waited behind a keyframe of the lowest rendition is underserved. If that keyframe takes over 1 s at the rendition's mean and over 1.4 s on the path, the response leaves the rendition at once, for audio only if it is the lowest. The edge then follows the size of its keyframes, since a trial after 2 minutes would interrupt the audio again.
+
+**Result.** The four push viewers have video after 3.3 to 6.7 s, and the longest silence is 0.8 s (one run).
+
+**Cost.** More channels can be transcoded. Without a transcoder, such a viewer has only audio. A site keeps receiving a rendition with such keyframes while a viewer that has left it remains.
+
+**Tests.** `TestKeyframesThatALinkCannotCarryDoNotInterruptTheAudio` and `TestSourceWithALowMeanBitrateAndLargeKeyframesDoesNotFitASlowLink`.

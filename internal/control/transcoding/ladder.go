@@ -13,6 +13,8 @@ import (
 const (
 	// MinAutoBitrate is the bitrate in bit/s of the host's lowest rendition above which transcode: auto derives lower ones.
 	MinAutoBitrate = 600_000
+	// minAutoKeyframeSize takes 500 ms at MinAutoBitrate. After a longer wait for its audio, a push viewer loses the following pictures.
+	minAutoKeyframeSize = MinAutoBitrate / 8 / 2
 	// minShortSide keeps every rendition larger than the slate.
 	minShortSide = 48
 	// maxAspectRatio bounds the pixels of a rendition.
@@ -62,6 +64,11 @@ type Ladder struct {
 	Source media.VideoSource
 	// Renditions has the highest first. It is empty if the source is too small, or if no track is free.
 	Renditions []Rendition
+}
+
+// FitsSlowLink reports whether a link of MinAutoBitrate carries source, so that transcode: auto derives nothing from it.
+func FitsSlowLink(source media.VideoSource) bool {
+	return source.Bitrate <= MinAutoBitrate && source.KeyframeSize <= minAutoKeyframeSize
 }
 
 // PlanLadder returns the renditions to derive from source. isFull adds those that give no viewer a picture, only a better one.

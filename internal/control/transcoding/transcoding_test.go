@@ -117,3 +117,9 @@ func TestEstimatesAreThoseOfTheDocumentation(t *testing.T) {
 		assert.InDeltaSlice(t, expected[:], []float64{PlanLadder(source, false).EstimateCores(), PlanLadder(source, true).EstimateCores()}, 0.006, "%+v", source)
 	}
 }
+
+func TestSourceWithALowMeanBitrateAndLargeKeyframesDoesNotFitASlowLink(t *testing.T) {
+	assert.True(t, FitsSlowLink(media.VideoSource{Bitrate: 500_000, KeyframeSize: 20_000}))
+	assert.False(t, FitsSlowLink(media.VideoSource{Bitrate: 700_000, KeyframeSize: 20_000}))
+	assert.False(t, FitsSlowLink(media.VideoSource{Bitrate: 430_000, KeyframeSize: 206_000}))
+}

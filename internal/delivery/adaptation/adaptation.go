@@ -48,8 +48,6 @@ const (
 	// A step down is likely for constraintMemory after a path has left bytes undelivered at under constraintRatio times the top bitrate.
 	constraintRatio  = 4
 	constraintMemory = 20 * time.Second
-	// keyframeMemory is how long a keyframe that has delayed the audio raises its rendition's bitrate.
-	keyframeMemory = 2 * time.Minute
 	// absenceTimeout is how long a response waits for an absent lowest rendition before it steps up without a measured capacity.
 	absenceTimeout = 4 * time.Second
 )
@@ -129,9 +127,7 @@ type Controller struct {
 	tuning          tuning
 	// isResuming is true before the first Update of a response that starts on the viewer's own choice.
 	isResuming bool
-	// keyframeBitrates has the rate that each rendition's keyframes need, until keyframeExpiry.
-	keyframeBitrates Ladder
-	keyframeExpiry   time.Duration
+	keyframes  keyframeLimits
 }
 
 // New returns the Controller of a response that starts with rendition. isJoin is true if the viewer is not playing yet.
@@ -160,8 +156,8 @@ func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, vi
 		c.isResuming = false
 		c.tuning.limitBacklog(now, ladder, video)
 	}
-	if now < c.keyframeExpiry {
-		ladder, video = c.addKeyframeBitrates(*ladder, video)
+	if now < c.keyframes.expiry {
+		ladder, video = c.applyKeyframeLimits(now, *ladder, video)
 	}
 	lag := video.Backlog + c.path.queueDelay
 	c.updateDeficit(busy, video.Bitrate)
@@ -171,27 +167,6 @@ func (c *Controller) Update(now time.Duration, sample Sample, ladder *Ladder, vi
 	}
 	c.updateProbe(now, interval, ladder, video, lag)
 	return c.selectMethod(now, ladder, video, lag)
-}
-
-// ObserveDelayedAudio records that audio has waited behind rendition, whose keyframe passes in time at keyframeBitrate.
-func (c *Controller) ObserveDelayedAudio(now time.Duration, rendition int, keyframeBitrate float64) {
-	if now >= c.keyframeExpiry {
-		c.keyframeBitrates = Ladder{}
-	}
-	c.keyframeBitrates[rendition], c.keyframeExpiry = keyframeBitrate, now+keyframeMemory
-}
-
-// addKeyframeBitrates raises the bitrates of all renditions but the lowest, whose keyframes alone are better than no picture.
-func (c *Controller) addKeyframeBitrates(ladder Ladder, video Video) (*Ladder, Video) {
-	for rendition := range ladder.findLowest() {
-		if ladder[rendition] > 0 {
-			ladder[rendition] = max(ladder[rendition], c.keyframeBitrates[rendition])
-		}
-		if rendition == video.Rendition {
-			video.Bitrate = max(video.Bitrate, ladder[rendition])
-		}
-	}
-	return &ladder, video
 }
 
 // updateDeficit is a cumulative sum that finds the time at which the path fell below bitrate, and its rate since then.

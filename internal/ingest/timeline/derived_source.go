@@ -57,7 +57,7 @@ func (c *Cutter) DescribeSource() (source media.VideoSource, found bool) {
 	}
 	source = media.VideoSource{
 		Session: c.session.id, Track: input.track, FrameRate: input.countedFrames / input.countedSeconds,
-		Bitrate: cmp.Or(input.format.config.Bitrate, input.measureBitrate()),
+		Bitrate: cmp.Or(input.format.config.Bitrate, input.measureBitrate()), KeyframeSize: input.keyframeSize,
 	}
 	source.Width, source.Height = bitstream.FindDisplaySize(input.format.description.SequenceSet)
 	return source, true

@@ -30,3 +30,29 @@ func TestViewerGetsVideoOnALinkThatCarriesTheMeanBitrateButNotTheKeyframes(t *te
 		})
 	}
 }
+
+// Each keyframe has 2.4 s of its rendition's bitrate. The session outlasts the 2 minutes for which a delay of the audio counts.
+func TestKeyframesThatALinkCannotCarryDoNotInterruptTheAudio(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	for _, ladderKbps := range [][]float64{{430}, {430, 60}} {
+		group := &scenario.ChannelGroup{LadderKbps: ladderKbps, AudioKbps: 64, AudioSampleRate: 48000, FrameRate: 5, KeyframeInterval: 4 * time.Second, KeyframeSize: 30}
+		for _, kbps := range []float64{550, 650} {
+			t.Run(fmt.Sprint(ladderKbps, " on ", kbps, " kbit/s"), func(t *testing.T) {
+				session := virtualSession{
+					group: group, network: scenario.Network{RoundTrip: 40 * time.Millisecond}, steps: []scenario.BandwidthStep{{Kbps: kbps}},
+					length: 150 * time.Second, virtualPath: virtualPath{isStreaming: true},
+				}
+				runVirtualShow(t, f, group, session.virtualPath, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, session.virtualPath) })
+				var silenceStarts []time.Duration
+				for index, played := range session.audio[1:] {
+					if end := session.audio[index].End; played.Start.Sub(end) > time.Second {
+						silenceStarts = append(silenceStarts, end.Sub(session.joinTime))
+					}
+				}
+				assert.Empty(t, silenceStarts, "starts of silences of over 1 s")
+				assert.Greater(t, session.audio[len(session.audio)-1].End.Sub(session.audio[0].Start), session.length-5*time.Second)
+				assert.Equal(t, len(ladderKbps) > 1, len(session.video) > 700, "has %d spans of video", len(session.video))
+			})
+		}
+	}
+}

@@ -152,6 +152,7 @@ func (e *exchange) adapt(output *httpserver.Output, current *view, now time.Time
 		SinceKeyframe: stream.video.cursor.end - stream.video.keyframeStart, KeyframeInterval: current.keyframeInterval,
 	}
 	adaptive.controller.ObserveSkippedSample(adaptive.skipTime)
+	e.reportOversizedKeyframes(current, now)
 	decision := adaptive.controller.Update(elapsed, sample, &ladder, video)
 	adaptive.controller.TuneSocket(elapsed, adaptive.socket)
 	switch preferred := toTrack(decision.Rendition); {

@@ -210,7 +210,7 @@ func (e *exchange) requireTracks(current *view, now time.Time) *view {
 		return current
 	}
 	tracks := e.listStandbyTracks(current, now).With(stream.substitute).With(e.track)
-	for track := range tracks.Without(e.track).All() {
+	for track := range (tracks | e.listOversizedTracks(now)).Without(e.track).All() {
 		e.channel.requireVideo(current, track, noIndex, now)
 	}
 	// An index beyond the window is requested when its entry arrives.
@@ -370,19 +370,6 @@ func (e *exchange) writeAudio(output *httpserver.Output, current *view, slot *sl
 		e.writeGap(output, push.Gap{Track: media.TrackAudio, From: index, To: index + 1, Cause: push.CauseHost})
 	} else {
 		sent.writePart(output, slot, media.TrackAudio, covered)
-	}
-}
-
-// reportDelayedAudio tells the controller the size of the keyframe before the audio at index. A keyframe is one message, which audio cannot pass.
-func (e *exchange) reportDelayedAudio(current *view, index uint64, now time.Time) {
-	if e.push.adaptive == nil || e.push.adaptive.controller == nil || !e.track.IsVideo() {
-		return
-	}
-	position, _ := current.search(index)
-	if keyframe := current.window[current.findKeyframe(e.track, position)].loadPart(e.track); keyframe != nil {
-		if samples := keyframe.loadSamples(); len(samples) > 0 {
-			e.push.adaptive.controller.ObserveDelayedAudio(now.Sub(e.startTime), e.track.Rendition(), float64(8*len(samples[0].Data))/maxAudioBacklog.Seconds())
-		}
 	}
 }
 

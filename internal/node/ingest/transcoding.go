@@ -54,7 +54,7 @@ func (s *show) planTranscoder(mode cluster.TranscodeMode) (ladder transcoding.La
 	source, hasSource := s.cutter.DescribeSource()
 	isRunning := stage.job != nil
 	// The measured bitrate of a running transcoder's source may fall for a while.
-	isLowEnough := mode == cluster.TranscodeAuto && hasSource && source.Bitrate <= transcoding.MinAutoBitrate && len(s.cutter.ListDerivedSizes()) == 0
+	isLowEnough := mode == cluster.TranscodeAuto && hasSource && transcoding.FitsSlowLink(source) && len(s.cutter.ListDerivedSizes()) == 0
 	s.cutter.SetPictureBuffering(mode != cluster.TranscodeOff && (isRunning || !isLowEnough))
 	switch {
 	case mode == cluster.TranscodeOff:
