@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -108,4 +109,96 @@ func TestReplacedHostIsAcknowledgedAfterALongWaitForTheDisks(t *testing.T) {
 			require.True(t, frame.isSaved, "%s is not acknowledged as saved", frame)
 		}
 	})
+}
+
+// newShowWithFullFollowers returns a host whose origin's followers refuse media from the show time from until the show time until.
+func newShowWithFullFollowers(t *testing.T, from, until, showDuration time.Duration) (*host, []encoderRun) {
+	random := rand.New(rand.NewPCG(1, 0))
+	c := newCluster(t, random, streamingOptions{chunkRandom: random, maxChunkFlush: 5 * time.Millisecond})
+	c.neverSheds, c.reconnectWindow = true, 10*time.Minute
+	c.schedule(from, func() {
+		for _, n := range c.nodes {
+			if n != c.findOrigin() {
+				n.slowUntil = c.startTime.Add(until)
+			}
+		}
+	})
+	return &host{cluster: c, finishTimeout: time.Minute}, []encoderRun{{Duration: showDuration, RenditionCount: 1, FrameRate: 15, KeyframeInterval: time.Second}}
+}
+
+func TestEntriesStateADelayThatCoversAnOldBacklogOnFullDisks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const outageStart, outageEnd, fullUntil = 5 * time.Second, 285 * time.Second, 400 * time.Second
+		h, runs := newShowWithFullFollowers(t, outageEnd-5*time.Second, fullUntil, fullUntil+20*time.Second)
+		c := h.cluster
+		c.schedule(outageStart, func() { c.uplink.cutUntil = c.startTime.Add(outageEnd) })
+		for showTime := outageEnd; showTime <= fullUntil; showTime += time.Second {
+			c.schedule(showTime, func() {
+				// The archive looks for a segment's parts for that long.
+				assert.Less(t, showTime-outageStart, media.BacklogReach+c.findOrigin().origin.lastSaved.BacklogDelay)
+			})
+		}
+		h.runShow(t, runs, 5*time.Second)
+		for _, frame := range slices.Concat(h.frames[:]...) {
+			require.True(t, frame.isSaved, "%s is not acknowledged as saved", frame)
+		}
+	})
+}
+
+func TestVideoThatWaitedForFullDisksIsAcknowledgedAfterAnOutageOfAllReplicas(t *testing.T) {
+	for _, test := range []struct{ fullUntil, outage time.Duration }{{70 * time.Second, 280 * time.Second}, {205 * time.Second, 150 * time.Second}, {400 * time.Second, 150 * time.Second}} {
+		t.Run(test.fullUntil.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h, runs := newShowWithFullFollowers(t, 5*time.Second, test.fullUntil+time.Second, test.fullUntil+test.outage+30*time.Second)
+				h.cluster.schedule(test.fullUntil, func() {
+					for _, n := range h.cluster.nodes {
+						n.crash(test.outage)
+					}
+				})
+				h.runShow(t, runs, 5*time.Second)
+				for _, frame := range slices.Concat(h.frames[:]...) {
+					require.True(t, frame.isSaved && !frame.isDiscarded, "%s is not acknowledged as saved", frame)
+				}
+			})
+		})
+	}
+}
+
+func TestVideoThatExpiresUnsavedIsReportedAsDiscarded(t *testing.T) {
+	const retention, fullFrom, fullUntil = 20 * time.Second, 5 * time.Second, 55 * time.Second
+	// holderCount replicas, from the origin on, hold their parts for the archive.
+	for name, test := range map[string]struct {
+		holderCount    int
+		expectsDiscard bool
+	}{
+		"every replica expires":  {expectsDiscard: true},
+		"the followers expire":   {holderCount: 1, expectsDiscard: true},
+		"only one follower does": {holderCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h, runs := newShowWithFullFollowers(t, fullFrom, fullUntil, fullUntil+10*time.Second)
+				c := h.cluster
+				for showTime := fullFrom; showTime < fullUntil; showTime += time.Second {
+					c.schedule(showTime, func() {
+						origin := c.findOrigin()
+						followers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == origin })
+						for _, n := range slices.Concat([]*node{origin}, followers)[test.holderCount:] {
+							n.machine.Expire(time.Now().Add(-retention).UnixMilli())
+						}
+					})
+				}
+				h.runShow(t, runs, 5*time.Second)
+				for _, frame := range slices.Concat(h.frames[:]...) {
+					require.NotEqual(t, frame.isSaved, frame.isDiscarded, "%s needs one outcome", frame)
+					mayBeDiscarded := test.expectsDiscard && frame.Track.IsVideo() && frame.Time > fullFrom-time.Second && frame.Time < fullUntil-retention
+					require.True(t, frame.isSaved || mayBeDiscarded, "%s is discarded", frame)
+				}
+				require.Equal(t, test.expectsDiscard, slices.ContainsFunc(h.frames[media.TrackVideo0], func(frame *writtenFrame) bool { return frame.isDiscarded }))
+			})
+		})
+	}
 }

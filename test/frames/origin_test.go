@@ -76,7 +76,8 @@ func (n *node) startOrigin(stream replication.StreamID, term publish.Term, statu
 		IsSlotLost: func(track media.Track, index uint64) bool {
 			return n.machine.GetSlotState(stream, replication.Slot{Index: index, Track: track}) == replication.SlotLost
 		},
-		Acknowledge: func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
+		GetFirstSavableIndex: func() uint64 { return n.machine.GetFirstSavableIndex(stream) },
+		Acknowledge:          func(acknowledgement publish.Acknowledgement) { started.host.send(acknowledgement) },
 		AcknowledgeReplaced: func(session uint64, acknowledgement publish.Acknowledgement) {
 			for _, lane := range started.listReplacedHosts() {
 				if lane.start.Session == session {

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -38,8 +39,10 @@ type frameRange struct {
 	hash uint64
 	// backlogBytes is the size of the frames if they are in a backlog record of this origin.
 	backlogBytes int
-	// changedAt is when the range was named, or saved.
+	// changedAt is when the range was named, appended or saved.
 	changedAt time.Time
+	// ageAtAppend is the age of the first frame when its slot was appended.
+	ageAtAppend time.Duration
 }
 
 func (r *frameRange) end() uint64 { return r.first + uint64(r.count) }
@@ -146,6 +149,31 @@ func (c *Cutter) discardFrame(discarded *frame) {
 	discarded.releaseData()
 	discarded.isDiscarded = true
 	c.acknowledge(discarded.input.session, publish.Acknowledgement{Track: discarded.Track, FirstFrame: discarded.Number, FrameCount: 1})
+}
+
+// discardExpiredSlots tells hosts that the frames of each appended slot that has expired unsaved will never be saved.
+func (c *Cutter) discardExpiredSlots() {
+	if c.options.GetFirstSavableIndex == nil {
+		return
+	}
+	firstIndex := c.options.GetFirstSavableIndex()
+	var expired []*frameRange
+	for session := range c.listSessions() {
+		for key, ranges := range session.unsaved {
+			if key.track != media.TrackIndex && key.index < firstIndex && ranges[0].part == nil {
+				expired = append(expired, ranges...)
+				delete(session.unsaved, key)
+			}
+		}
+	}
+	slices.SortFunc(expired, func(a, b *frameRange) int {
+		return cmp.Or(cmp.Compare(a.input.session.id, b.input.session.id), cmp.Compare(a.input.track, b.input.track), cmp.Compare(a.first, b.first))
+	})
+	for _, named := range expired {
+		named.release()
+		named.input.removeRange(named)
+		c.acknowledge(named.input.session, publish.Acknowledgement{Track: named.input.track, FirstFrame: named.first, FrameCount: named.count})
+	}
 }
 
 // expire forgets the frames that the host no longer has, and the acknowledgements that it must have received by heardAt.

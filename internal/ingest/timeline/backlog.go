@@ -119,7 +119,7 @@ func (c *Cutter) takeBacklog(track media.Track, entry *media.IndexEntry, state *
 	}
 	payload := record.Encode()
 	for _, frames := range runs {
-		named := &frameRange{slot: slot{track, c.nextIndex}, first: frames[0].Number, count: len(frames), changedAt: now}
+		named := &frameRange{slot: slot{track, c.nextIndex}, first: frames[0].Number, count: len(frames), changedAt: now, ageAtAppend: now.Sub(frames[0].findCaptureTime())}
 		for _, late := range frames {
 			named.backlogBytes += late.Size
 			late.input.releaseFrame(late.Number)

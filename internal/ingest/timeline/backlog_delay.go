@@ -1,6 +1,8 @@
 package timeline
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +17,10 @@ const (
 	maxUnstatedDelay = 15 * time.Second
 	// maxCreditWaitInterval is the longest time between two calls of NoteCreditWait that counts as one wait.
 	maxCreditWaitInterval = 2 * time.Second
-	// maxUndelayedSlotAge is how long an appended slot may be unsaved before it adds to the delay.
-	maxUndelayedSlotAge = resendWindow - time.Minute
+	// maxUndelayedSlotWait is how long an appended slot may be unsaved before it adds to the delay. It is within the same margin.
+	maxUndelayedSlotWait = 15 * time.Second
+	// maxUndelayedLiveAge is how old a live frame may arrive before it adds to the delay.
+	maxUndelayedLiveAge = resendWindow - time.Minute
 )
 
 // InheritBacklogDelay takes the delay of the previous generation's last entry, unless this generation, which began at startedAt, has an entry.
@@ -34,28 +38,40 @@ func (c *Cutter) NoteCreditWait(now time.Time) {
 	c.backlog.waitedAt = now
 }
 
-// noteUnsavedSlots makes the delay cover the slots that this origin has appended. Its log saves them, or it ends.
+// noteUnsavedSlots makes the delay cover the slots that this origin has appended. Its log saves them, or they expire, or it ends.
+// The delay that a host counts meanwhile is at most the age of its oldest frame, and the next origin must allow as much.
 func (c *Cutter) noteUnsavedSlots(now time.Time) {
-	c.coverAge(c.findUnsavedAge(c.session, now), now)
-	for _, restored := range c.restored {
-		c.coverAge(c.findUnsavedAge(restored, now), now)
-	}
-}
-
-// findUnsavedAge returns the age of the oldest unsaved slot that this origin has appended for session, or 0.
-func (c *Cutter) findUnsavedAge(session *session, now time.Time) (oldestAge time.Duration) {
-	for key, ranges := range session.unsaved {
-		if key.index >= c.options.NextIndex && ranges[0].part == nil {
-			oldestAge = max(oldestAge, now.Sub(ranges[0].changedAt))
+	for session := range c.listSessions() {
+		for appended := range c.listAppendedRanges(session) {
+			if wait := now.Sub(appended.changedAt); wait > maxUndelayedSlotWait {
+				c.raiseBacklogDelay(appended.ageAtAppend+wait, now)
+			}
 		}
 	}
-	return oldestAge
 }
 
-// coverAge makes the delay cover a slot that is unsaved for age, or a live frame that a slow uplink delivers at that age.
-func (c *Cutter) coverAge(age time.Duration, now time.Time) {
-	if excess := age - maxUndelayedSlotAge; excess > 0 && c.last != nil {
-		c.backlog.delay = max(c.backlog.delay, min(excess, c.last.BacklogDelay+maxUnstatedDelay, media.MaxBacklogDelay))
+// listSessions iterates over the current session, which must exist, and then the restored ones.
+func (c *Cutter) listSessions() iter.Seq[*session] {
+	return slices.Values(slices.AppendSeq([]*session{c.session}, maps.Values(c.restored)))
+}
+
+// listAppendedRanges iterates over the ranges of session in the unsaved slots that this origin has appended under its own entries.
+func (c *Cutter) listAppendedRanges(session *session) iter.Seq[*frameRange] {
+	return func(yield func(*frameRange) bool) {
+		for key, ranges := range session.unsaved {
+			for _, named := range ranges {
+				if key.index >= c.options.NextIndex && named.part == nil && !yield(named) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// raiseBacklogDelay raises the delay toward a positive target, as far as the latest entry allows.
+func (c *Cutter) raiseBacklogDelay(target time.Duration, now time.Time) {
+	if target > 0 && c.last != nil {
+		c.backlog.delay = max(c.backlog.delay, min(target, c.last.BacklogDelay+maxUnstatedDelay, media.MaxBacklogDelay))
 		c.backlog.waitedAt = now
 	}
 }

@@ -56,6 +56,8 @@ type Options struct {
 	IsHandoverDue func() bool
 	// IsSlotLost, if set, reports whether a slot of an earlier origin's entry can never be saved.
 	IsSlotLost func(track media.Track, index uint64) bool
+	// GetFirstSavableIndex, if set, returns the index below which retention keeps unsaved slots from being saved.
+	GetFirstSavableIndex func() uint64
 	// Acknowledge passes an outcome to the current session's host.
 	Acknowledge func(publish.Acknowledgement)
 	// AcknowledgeReplaced, if set, passes an outcome to the ReplacedHost with session, if that is connected.
@@ -188,6 +190,7 @@ func (c *Cutter) Tick(now time.Time) {
 		return
 	}
 	if now.Sub(c.session.expiredAt) >= expiryInterval {
+		c.discardExpiredSlots()
 		c.expireBacklogDelay(now)
 		c.session.expire(now, c.heardAt, c.backlog.delay.Truncate(time.Second))
 		c.rescueLostParts()

@@ -67,6 +67,7 @@ func (c *Cutter) saveIfComplete(part *videoPart) {
 		payload := encodeVideo(part)
 		c.appendSlot(part.slot.track, part.slot.index, payload)
 		c.takePictures(part)
+		part.changedAt, part.ageAtAppend = c.tickedAt, c.tickedAt.Sub(part.changedAt)
 		if part.release(); !part.isInherited {
 			recycleFrames(part.frames)
 			part.frames = nil

@@ -156,7 +156,7 @@ func (c *Cutter) AddVideoData(track media.Track, number uint64, data []byte) err
 func (c *Cutter) addLiveFrame(added *frame, now time.Time) error {
 	session, input := c.session, added.input
 	if c.last != nil && c.last.Hold {
-		c.coverAge(now.Sub(added.findCaptureTime()), now)
+		c.raiseBacklogDelay(now.Sub(added.findCaptureTime())-maxUndelayedLiveAge, now)
 	}
 	if c.isCapturedTooEarly(added, now) {
 		if now.Sub(added.findCaptureTime()) < maxFillerDuration+maxLiveLateness {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/sobel-market/livedge/internal/media"
@@ -140,6 +141,6 @@ func (c *Cutter) requireRestored(sessionID uint64, now time.Time) *session {
 // expireRestored forgets the sessions of RestoreFrames whose frames no replica keeps any longer, and whose slots are saved.
 func (c *Cutter) expireRestored(now time.Time) {
 	maps.DeleteFunc(c.restored, func(_ uint64, restored *session) bool {
-		return now.Sub(restored.startedAt) > resendWindow && c.findUnsavedAge(restored, now) == 0
+		return now.Sub(restored.startedAt) > resendWindow && len(slices.Collect(c.listAppendedRanges(restored))) == 0
 	})
 }

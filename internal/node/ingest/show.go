@@ -90,8 +90,8 @@ func newShow(worker *originWorker, log *inheritedLog, recordRefreshed <-chan str
 		Channel: origin.Channel(), Log: log, Streamer: s, NextIndex: nextIndex, Tail: tail, ReconnectWindow: service.env.Config.ReconnectWindow,
 		IsSlotLost: origin.IsSlotLost, IsHandoverDue: origin.IsHandoverDue, ContinuesShow: hasEarlierGeneration, CountLiveRenditions: origin.CountLiveRenditions,
 		HasEarlierShowEnded: s.hasEarlierShowEnded, AcknowledgeReplaced: s.acknowledgeReplaced, ClusterID: service.env.Directory.Members().ClusterID,
-		PreviousShowStartIndex: s.record.GetRecord().PreviousShowStartIndex,
-		GetAccessVersion:       s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
+		PreviousShowStartIndex: s.record.GetRecord().PreviousShowStartIndex, GetFirstSavableIndex: origin.GetFirstSavableIndex,
+		GetAccessVersion: s.getAccessVersion, Acknowledge: s.acknowledge, OnEntrySaved: s.handleEntrySaved, TimelineOffset: service.env.Config.Testing.TimelineOffset,
 	}, now)
 	if err != nil {
 		service.env.Logger.Error("part of the channel's timeline is unreadable, so the show continues after a discontinuity", "channel", origin.Channel(), "error", err)

@@ -25,6 +25,8 @@ type Origin struct {
 	backlogCreditBytes atomic.Int64
 	// lostSlots has each replication.Slot that is found lost, and not yet reported by IsSlotLost.
 	lostSlots sync.Map
+	// firstSavableIndex is the latest result for GetFirstSavableIndex.
+	firstSavableIndex atomic.Uint64
 
 	// The lock of shard guards the fields below.
 	isClosed bool
@@ -118,6 +120,13 @@ func (o *Origin) IsSlotLost(track media.Track, index uint64) bool {
 	})
 	_, isLost := o.lostSlots.LoadAndDelete(slot)
 	return isLost
+}
+
+// GetFirstSavableIndex returns the index below which retention keeps unsaved slots from being saved.
+// It never blocks, so on a busy node it returns the result for an earlier call.
+func (o *Origin) GetFirstSavableIndex() uint64 {
+	o.submit(func() { o.firstSavableIndex.Store(o.service.machine.GetFirstSavableIndex(o.stream)) })
+	return o.firstSavableIndex.Load()
 }
 
 // FindSaved returns the notice of a slot for which IsSaved holds.

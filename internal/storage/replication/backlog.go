@@ -167,21 +167,30 @@ func (s *stream) sweepInspections() {
 }
 
 func (s *stream) handleInspect(from *peer, message *Message) {
-	if !s.admitOrigin(from, message.epoch) {
-		return
+	if s.admitOrigin(from, message.epoch) {
+		s.sendReport(from, message.slot)
 	}
-	slot := message.slot
-	answer := Message{kind: typeReport, epoch: message.epoch, slot: slot, Records: s.log.exportSlot(slot)}
+}
+
+// sendReport describes slot to the origin of s.promised.
+func (s *stream) sendReport(origin *peer, slot Slot) {
+	answer := Message{kind: typeReport, epoch: s.promised, slot: slot, Records: s.log.exportSlot(slot)}
+	if slot.Index < s.log.floor {
+		answer.index = s.log.floor
+	}
 	answer.flags = selectFlag(!s.knowsHistory(slot) || slot.Index < s.log.floor, flagIncomplete) | selectFlag(s.isLost(slot), flagLost)
 	if len(answer.Records) > 0 {
 		answer.Priority, answer.Records[0].Rank = PriorityBackground, RankBackground
 	}
-	s.send(from, answer)
+	s.send(origin, answer)
 }
 
 func (s *stream) handleReport(from *peer, message *Message) {
 	if s.origin == nil || message.epoch != s.promised || !s.mergeAll(message.Records) || s.origin == nil {
 		return
+	}
+	if message.index > 0 {
+		s.noteFollowerFloor(from, message.index)
 	}
 	if state := s.origin.inspections[message.slot]; state != nil {
 		if !message.hasFlag(flagIncomplete) && !slices.Contains(state.reporters, from) {

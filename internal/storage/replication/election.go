@@ -310,7 +310,7 @@ func (s *stream) handlePromise(message *Message) {
 	}
 	s.raisePromise(state.epoch)
 	s.originLostAt = 0
-	s.origin = &originState{electedAt: s.machine.now, progressAt: s.machine.now, connectedAt: s.machine.now, inspections: map[Slot]*inspection{}}
+	s.origin = &originState{electedAt: s.machine.now, progressAt: s.machine.now, connectedAt: s.machine.now, inspections: map[Slot]*inspection{}, followerFloors: map[*peer]uint64{}}
 	for _, other := range s.peers {
 		s.sendEpoch(other)
 	}

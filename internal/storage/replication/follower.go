@@ -49,6 +49,10 @@ func (s *stream) handleAccept(from *peer, message *Message) {
 	if message.hasFlag(flagForward) {
 		state.forwardBefore = max(state.forwardBefore, record.Index+1)
 	}
+	if !record.IsEntry() && record.Index < s.log.floor {
+		s.sendReport(from, record.Slot)
+		return
+	}
 	position, found := slices.BinarySearchFunc(state.parked, record.Slot, func(r Record, slot Slot) int { return compareSlots(r.Slot, slot) })
 	if !found {
 		// Relays get the part from here whether or not this disk ever takes it.

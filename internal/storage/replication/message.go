@@ -34,7 +34,7 @@ const (
 	typeState
 	// typeInspect asks for a promise of Epoch and the receiver's copy of Slot.
 	typeInspect
-	// typeReport answers typeInspect. Records has the copy, if any.
+	// typeReport answers typeInspect. Records has the copy, if any. If Slot has expired, it also answers typeAccept, and Index is the sender's floor.
 	typeReport
 	// typeOffer asks the origin to decide Slot, of which the sender has a tentative copy.
 	typeOffer

@@ -45,6 +45,8 @@ type originState struct {
 	connectedAt time.Duration
 
 	inspections map[Slot]*inspection
+	// followerFloors has the floor in each follower's latest report of an expired slot.
+	followerFloors map[*peer]uint64
 	// deferred has the appended parts that could not be proposed yet, oldest first.
 	deferred []Record
 	// needsResend reports that the host has frames that this origin will not save.
