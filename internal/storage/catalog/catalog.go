@@ -309,7 +309,7 @@ func (s *Show) updateTimes() {
 	if s.Revision++; s.Start.IsZero() || s.Timeline.Segments[0].Time.Before(s.Start) {
 		s.Start = s.Timeline.Segments[0].Time
 	}
-	s.End = s.Timeline.EndTime
+	s.End = s.Timeline.findLatestCaptureTime()
 }
 
 // MarkEnded ends a show that no entry has ended. A later entry can still continue it.

@@ -277,8 +277,7 @@ func (w *timelineWriter) coverRangeEnd(summary *indexSummary) {
 		if slices.ContainsFunc(w.tracks, func(track *trackWriter) bool { return track.precedesLoss }) {
 			span.cause = CauseNotSaved
 		}
-		w.minEventPosition = w.getEnd()
-		w.file.OmitTime(w.getEndTime(), to, w.getEnd(), span.cause)
+		w.omitTime(to, span.cause)
 		return
 	}
 	for _, track := range w.tracks {

@@ -31,6 +31,8 @@ type timelineWriter struct {
 	// captureTime is at position in the file. It is zero before the first section.
 	captureTime time.Time
 	position    time.Duration
+	// earlierSessionsEnd is the latest capture time at which a session before that of reference ends.
+	earlierSessionsEnd time.Time
 	// minEventPosition is where the shift last changed.
 	minEventPosition time.Duration
 	// err is the first error. The writer stops at the next frame.
@@ -237,19 +239,31 @@ func (w *timelineWriter) mapClock(frame *source.Frame) {
 // coverInterval fills the tracks up to position, which is that of captureTime, and
 // returns position. If the file leaves out time before it, the result is the end of the file.
 func (w *timelineWriter) coverInterval(position time.Duration, captureTime time.Time, startsSession, followsLoss bool) time.Duration {
+	if startsSession {
+		w.earlierSessionsEnd = getLater(w.earlierSessionsEnd, w.getEndTime())
+	}
 	isOutage := position-w.getEnd() >= minOutage
 	if isOutage || startsSession {
 		if span := w.findOffAirSpan(getLater(captureTime, w.getEndTime())); span.cause != "" {
 			if w.coverEvents(getEarlier(span.from.Add(media.MaxPartDuration), captureTime)); followsLoss {
 				span.cause = CauseNotSaved
 			}
-			w.minEventPosition = w.getEnd()
-			w.file.OmitTime(w.getEndTime(), getLater(w.getEndTime(), captureTime), w.getEnd(), span.cause)
+			w.omitTime(getLater(w.getEndTime(), captureTime), span.cause)
 			return w.getEnd()
 		}
 	}
 	w.fillTracks(position, isOutage)
 	return position
+}
+
+// omitTime reports the time until to as left out. It starts after the frames of a replaced host that captured for longer than its successor.
+func (w *timelineWriter) omitTime(to time.Time, cause string) {
+	from := w.getEndTime()
+	if !w.earlierSessionsEnd.After(to) {
+		from = getLater(from, w.earlierSessionsEnd)
+	}
+	w.minEventPosition = w.getEnd()
+	w.file.OmitTime(from, to, w.getEnd(), cause)
 }
 
 // findOffAirSpan returns the first span that overlaps the time from the latest frame until limit. If there is none, the result has no cause and starts at limit.
