@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -62,4 +63,22 @@ func TestHLSViewerWhoWaitedForTheShowReplacesItsFirstBitrates(t *testing.T) {
 		assert.Equal(t, client.Rung(0), v.viewer.Status().Rung)
 		v.finish(0)
 	}, client.ProtocolHLS)
+}
+
+func TestHLSViewerLeavesARenditionWhoseKeyframesAlwaysArriveLate(t *testing.T) {
+	for _, mbps := range []float64{4.2, 4.5, 4.8} {
+		t.Run(fmt.Sprint(mbps, " Mbit/s"), func(t *testing.T) {
+			testProtocols(t, func(t *testing.T, v *viewing) {
+				v.show.keyframeInterval, v.show.hasLargeKeyframes = 20, true
+				v.lastMile.SetProfile(newLastMileProfile(mbps))
+				v.play(0)
+				v.finish(time.Minute)
+				var videoDuration time.Duration
+				for _, played := range v.video {
+					videoDuration += played.End.Sub(played.Start)
+				}
+				assert.Greater(t, videoDuration, 30*time.Second)
+			}, client.ProtocolHLS)
+		})
+	}
 }

@@ -46,6 +46,8 @@ type mockShow struct {
 	keyframeInterval uint64
 	// motionIndex ends a still picture, during which the sessions list a hundredth of each video bitrate.
 	motionIndex uint64
+	// hasLargeKeyframes puts nine tenths of the top rendition's bits into its keyframes.
+	hasLargeKeyframes bool
 	// videoLag delays the video of responses with chunks, and therefore their entries.
 	videoLag time.Duration
 	// secondShowIndex, unless 0, starts another show without an entry that ends the first.
@@ -191,7 +193,11 @@ func (s *mockShow) buildEntry(index uint64) *media.IndexEntry {
 func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
 	timing, _ := hls.FindTrack(s.buildEntry(index), track)
 	size := mockBitrates[track] / 8 / mockPartsPerSegment
-	if track.IsVideo() {
+	if s.hasLargeKeyframes && track == media.VideoTrack(0) {
+		if size /= 10; timing.Keyframe {
+			size += 9 * size * int(s.keyframeInterval)
+		}
+	} else if track.IsVideo() {
 		// A keyframe makes its part 1.5 times as large as the others.
 		if size = size * int(2*s.keyframeInterval) / int(2*s.keyframeInterval+1); timing.Keyframe {
 			size += size / 2
@@ -202,7 +208,7 @@ func (s *mockShow) buildPart(track media.Track, index uint64) []byte {
 	return fmp4.AppendFragment(make([]byte, 0, size+200), 1, 1, []media.Frame{{DecodeTime: timing.StartTicks, Duration: timing.DurationTicks, Keyframe: timing.Keyframe, Data: mockFrameData[:size]}})
 }
 
-var mockFrameData [128 << 10]byte
+var mockFrameData [2 << 20]byte
 
 var mockInit = sync.OnceValue(func() []byte {
 	data, _ := fmp4.EncodeInit(filler.SlateConfig())

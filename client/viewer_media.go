@@ -36,6 +36,8 @@ type viewerPosition struct {
 	videoTrack Track
 	// videoTime is when the last part of videoTrack arrived that was not a fallback.
 	videoTime time.Duration
+	// lateStreamCount streams of the selected rendition have been abandoned since a video part was in time.
+	lateStreamCount int
 	// reorderDelay is the last keyframe's composition offset. B-frames delay the display of all video by it.
 	reorderDelay time.Duration
 	// audioChunk and videoChunk are the latest chunks that play, and videoEnd ends all video of videoTrack.

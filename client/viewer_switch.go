@@ -13,6 +13,9 @@ import (
 // outageBacklog is the audio that fills the buffer after an outage. Older audio would only delay it.
 const outageBacklog = 500 * time.Millisecond
 
+// maxLateStreams in a row without a timely part show that the link carries a rendition's mean bitrate, but not its keyframes.
+const maxLateStreams = 3
+
 func (p *viewerPosition) observeKeyframe(index uint64) {
 	const maxInterval = 100
 	if index > p.keyframeIndex {
@@ -63,6 +66,10 @@ func (v *Viewer) abandonLateVideo(now time.Duration, stream *viewerStream) {
 	case stream.video == selected:
 		if v.newPlanner(now).KeepsLateStream(int64(next), v.measureSpeed(selected), stream.lateCount) {
 			return
+		}
+		if v.lateStreamCount++; v.lateStreamCount >= maxLateStreams && v.buffer.HasStarted() && v.ladder.IsConstrained(now) {
+			v.lateStreamCount = 0
+			v.ladder.ObserveCongestion(now, v.ladder.Bandwidth())
 		}
 	case selected != noVideo && stream.video == v.videoTrack:
 		if v.newPlanner(now).KeepsPredecessor(int64(next), v.measureSpeed(stream.video), v.measureSpeed(selected)) {

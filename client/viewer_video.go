@@ -114,7 +114,7 @@ func (v *Viewer) observeVideoTransfer(now time.Duration, stream *viewerStream, p
 		isLate, isBehind, lag = playhead.Sub(end) > 0, playhead.Sub(end) > 0, v.lastAudio.EndPoint().Sub(end)
 	}
 	if stream.lateCount++; !isPlaying || !isLate {
-		stream.lateCount = 0
+		stream.lateCount, v.lateStreamCount = 0, 0
 	}
 	if isPlaying && isBehind && part.byteCount > 0 && part.idle < minLiveIdle {
 		v.observeBacklog(now, stream, lag, part.transfer)

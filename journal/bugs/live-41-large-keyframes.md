@@ -20,8 +20,26 @@ With keyframes every 4 s the mean was 505 kbit/s. `transcode: auto` stayed idle,
 
 **Fix.** `auto` also takes a source whose keyframes need over 500 ms at 600 kbit/s. A viewer whose audio has waited behind a keyframe of the lowest rendition is underserved. If that keyframe takes over 1 s at the rendition's mean and over 1.4 s on the path, the response leaves the rendition at once, for audio only if it is the lowest. The edge then follows the size of its keyframes, since a trial after 2 minutes would interrupt the audio again.
 
-**Result.** The four push viewers have video after 3.3 to 6.7 s, and the longest silence is 0.8 s (one run).
+**Result.** The four push viewers have video after 3.1 to 6.7 s, and the longest silence is 1.0 s (two runs). In two more, beside compilers on the same cores, that took up to 16 s, and one viewer had a silence of 2.0 and 2.1 s.
 
 **Cost.** More channels can be transcoded. Without a transcoder, such a viewer has only audio. A site keeps receiving a rendition with such keyframes while a viewer that has left it remains.
 
 **Tests.** `TestKeyframesThatALinkCannotCarryDoNotInterruptTheAudio` and `TestSourceWithALowMeanBitrateAndLargeKeyframesDoesNotFitASlowLink`.
+
+## An LL-HLS viewer stayed on that rendition
+
+On 1.6 times the mean it had no picture in either of two runs, although derived renditions existed.
+
+**Cause.** From 1.5 times the mean, the player's ladder expects late video to catch up. The planner gave it up and waited for the next keyframe, which was late again.
+
+**Fix.** Both players step down when they have given up three streams in a row without a timely part, on a link of under three times the top bitrate.
+
+**Result.** That viewer has video after 9 s, and all eight viewers pass the case.
+
+**Tests.** `TestHLSViewerLeavesARenditionWhoseKeyframesAlwaysArriveLate`, and its counterpart in `player/test/player.test.ts`.
+
+## Left
+
+The edge learns of a large keyframe by sending one, so the first on a slow link can still interrupt the audio for over 2 s. A link that slows between two small pictures gives no earlier sign, and only a protocol that splits a frame around the audio would avoid the wait. `TestFirstKeyframeAfterALinkHasSlowedDoesNotInterruptTheAudioForTwoSeconds` is its expected failure.
+
+A player that selects the rendition itself tries the large keyframes again, which costs up to 8 s of video each time. The browser player on 1.3 times the mean did so every 8 to 20 s, and lost about 1 s of video and 0.2 to 0.4 s of audio each time. On starved cores it had no video in one run of 50 s.

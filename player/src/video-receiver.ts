@@ -16,6 +16,8 @@ const MAX_LIVE_PARTS = 4;
 const MIN_BURST_BYTES = 3000;
 /** Beyond a round trip, how long a join waits for the edge to select a higher rendition. */
 const SWITCH_MARGIN = 125;
+/** This many late streams in a row without a timely part show that the link carries a rendition's mean bitrate, but not its keyframes. */
+const MAX_LATE_STREAMS = 3;
 
 export class VideoReceiver {
   readonly position: VideoPosition;
@@ -23,6 +25,8 @@ export class VideoReceiver {
   /** When the last frames of track arrived, and the last gap. */
   time = 0;
   gapTime = -Infinity;
+  /** The streams of the selected rendition that have been abandoned since a video part was in time. */
+  #lateStreamCount = 0;
 
   constructor(
     readonly viewer: Viewer,
@@ -178,6 +182,7 @@ export class VideoReceiver {
     if (stream.hasBurst) [stream.burstTransfer, stream.hasBurst] = [stream.chunkTransfer, false];
     const transfer = stream.chunkTransfer.byteCount > 0 ? (stream.burstTransfer ?? NO_TRANSFER) : NO_TRANSFER;
     [stream.chunkTransfer, stream.lateCount] = [NO_TRANSFER, stream.isLate ? stream.lateCount + 1 : 0];
+    if (!stream.isLate) this.#lateStreamCount = 0;
     if (!stream.controller.signal.aborted && transfer.byteCount > 0) this.viewer.ladder.observeTransfer(now, transfer);
     this.#abandonLateVideo(now, stream);
   }
@@ -206,6 +211,15 @@ export class VideoReceiver {
         ? planner.keepsLateStream(next, speed, stream.lateCount)
         : isPredecessor && planner.keepsPredecessor(next, speed, this.viewer.tracks.measureSpeed(selected));
     if (isKept) return;
+    if (
+      stream.video === selected &&
+      ++this.#lateStreamCount >= MAX_LATE_STREAMS &&
+      playout.hasStarted &&
+      this.viewer.ladder.isConstrained(now)
+    ) {
+      this.#lateStreamCount = 0;
+      this.viewer.ladder.observeCongestion(now, this.viewer.ladder.bandwidth);
+    }
     this.viewer.router.closeStreams(({ video }) => video === stream.video);
     if (!playout.hasStarted) this.restartJoin();
   }

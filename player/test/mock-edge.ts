@@ -77,6 +77,8 @@ export class MockEdges {
   lateRendition = "";
   /** The time that the last mile takes for the second half of a video part. */
   videoTransferDuration = 0;
+  /** Gives each keyframe of v0 400 kB, which arrive in 2 s. */
+  hasLargeKeyframes = false;
 
   async handleRequest(url: URL, signal: AbortSignal): Promise<Response> {
     this.requests.push(url);
@@ -104,18 +106,26 @@ export class MockEdges {
     const part = encodeFiller(index * PART_DURATION, (index + 1) * PART_DURATION);
     const track = url.pathname.split("/").at(-2);
     if (track === this.lateRendition) return new Response(part, { headers: { "Livedge-Fallback": "slate" } });
+    if (this.hasLargeKeyframes && track === "v0" && index % KEYFRAME_INTERVAL === 0)
+      return new Response(this.#streamVideoPart(part, 400_000, 40, 50));
     return new Response(track === "audio" ? part : this.#streamVideoPart(part));
   }
 
-  /** Returns part, padded with a free box to VIDEO_PART_SIZE, in two halves. */
-  #streamVideoPart(part: Uint8Array): ReadableStream {
-    const padded = new Uint8Array(VIDEO_PART_SIZE);
+  /** Returns part, padded with a free box to size, in pieceCount pieces that are pieceInterval apart. */
+  #streamVideoPart(
+    part: Uint8Array,
+    size = VIDEO_PART_SIZE,
+    pieceCount = 2,
+    pieceInterval = this.videoTransferDuration,
+  ): ReadableStream {
+    const padded = new Uint8Array(size);
     padded.set([...part, 0, 0, 0, 0, ...new TextEncoder().encode("free")]);
-    new DataView(padded.buffer).setUint32(part.length, VIDEO_PART_SIZE - part.length);
+    new DataView(padded.buffer).setUint32(part.length, size - part.length);
     const start = async (controller: ReadableStreamDefaultController) => {
-      controller.enqueue(padded.slice(0, VIDEO_PART_SIZE / 2));
-      if (this.videoTransferDuration > 0) await sleep(this.videoTransferDuration);
-      controller.enqueue(padded.slice(VIDEO_PART_SIZE / 2));
+      for (let offset = 0; offset < size; offset += size / pieceCount) {
+        if (offset > 0 && pieceInterval > 0) await sleep(pieceInterval);
+        controller.enqueue(padded.slice(offset, offset + size / pieceCount));
+      }
       controller.close();
     };
     return new ReadableStream({ start });

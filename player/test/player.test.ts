@@ -220,6 +220,19 @@ test("LL-HLS leaves a rendition whose keyframes are late, and returns to it", as
   assert.equal(player.status.rung, "v0");
 });
 
+test("LL-HLS leaves a rendition whose keyframes always arrive late", async (context) => {
+  const edges = Object.assign(new MockEdges(), { videoBitrates: [900_000, 400_000] });
+  const { player, advanceTime } = await startPlayer(context, "hls", edges);
+  assert.equal(player.status.rung, "v0");
+  [edges.hasLargeKeyframes, edges.videoTransferDuration] = [true, 25];
+  const rungs = [];
+  for (let count = 0; count < 40; count++) {
+    await advanceTime(500);
+    rungs.push(player.status.rung);
+  }
+  assert.ok(rungs.includes("v1"), rungs.join());
+});
+
 test("LL-HLS learns the bitrates that follow a still picture", async (context) => {
   const edges = Object.assign(new MockEdges(), { videoBitrates: [4000, 2000] });
   const { player, advanceTime } = await startPlayer(context, "hls", edges);

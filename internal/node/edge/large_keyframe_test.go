@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/sobel-market/livedge/internal/node/service/servicetest"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 	"github.com/sobel-market/livedge/internal/testbed/scenario"
 )
 
@@ -43,16 +44,32 @@ func TestKeyframesThatALinkCannotCarryDoNotInterruptTheAudio(t *testing.T) {
 					length: 150 * time.Second, virtualPath: virtualPath{isStreaming: true},
 				}
 				runVirtualShow(t, f, group, session.virtualPath, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, session.virtualPath) })
-				var silenceStarts []time.Duration
-				for index, played := range session.audio[1:] {
-					if end := session.audio[index].End; played.Start.Sub(end) > time.Second {
-						silenceStarts = append(silenceStarts, end.Sub(session.joinTime))
-					}
-				}
-				assert.Empty(t, silenceStarts, "starts of silences of over 1 s")
+				assert.Empty(t, session.listSilenceStarts(time.Second))
 				assert.Greater(t, session.audio[len(session.audio)-1].End.Sub(session.audio[0].Start), session.length-5*time.Second)
 				assert.Equal(t, len(ladderKbps) > 1, len(session.video) > 700, "has %d spans of video", len(session.video))
 			})
 		}
 	}
+}
+
+func TestFirstKeyframeAfterALinkHasSlowedDoesNotInterruptTheAudioForTwoSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "LIVE-41", func(t *testing.T) {
+		group := &scenario.ChannelGroup{LadderKbps: []float64{430}, AudioKbps: 64, AudioSampleRate: 48000, FrameRate: 5, KeyframeInterval: 12 * time.Second, KeyframeSize: 30}
+		session := virtualSession{
+			group: group, network: scenario.Network{RoundTrip: 40 * time.Millisecond}, steps: []scenario.BandwidthStep{{Kbps: 10_000}, {At: 20 * time.Second, Kbps: 550}},
+			length: time.Minute, virtualPath: virtualPath{isStreaming: true},
+		}
+		runVirtualShow(t, newFixture(t, servicetest.Options{}), group, session.virtualPath, func(t *testing.T, edge *virtualEdge) { session.play(t, edge, session.virtualPath) })
+		assert.Empty(t, session.listSilenceStarts(2*time.Second))
+	})
+}
+
+// listSilenceStarts returns the times after the join from which no audio played for over minDuration.
+func (s *virtualSession) listSilenceStarts(minDuration time.Duration) (starts []time.Duration) {
+	for index, played := range s.audio[1:] {
+		if end := s.audio[index].End; played.Start.Sub(end) > minDuration {
+			starts = append(starts, end.Sub(s.joinTime))
+		}
+	}
+	return starts
 }
