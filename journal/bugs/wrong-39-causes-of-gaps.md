@@ -22,6 +22,6 @@ The log is the same whether a host was idle or sent into a cluster that was down
 
 **Entries that one replica retains.** A scan took the first two answers, and a read two answers of "expired". A scan that reaches beyond a replica's retention now waits up to 3 s for each replica that is not silent. A read waits for a replica that has stated a longer `retention`. Waiting in every read was rejected, since each read of an archived part would take the round trip to the farthest replica. The check of event IDs does not wait, so that a slow replica delays no bid. Entries that only a silent replica retains are still omitted: otherwise no whole recording could be read while a node is lost. `TestScanOmitsNoEntryThatOnlyASlowReplicaRetains`, `TestScanOmitsNoEntryThatOnlyTheLastReplicaRetains`.
 
-**A loss that outlasts the scan.** A range that ends in such a gap now looks ahead, in steps of 6 minutes, until the track resumes or the session ends. It reads one step more, since a backlog can fill the numbers. If a host stops a track for good, each range with that track reads the entries of the rest of its session. The cause is `host_outage` until the track resumes, and the file's bytes do not depend on it. `TestRangeFarBeforeTheEndOfALongLossHasItsCause`, `TestRangeFarFromBothEndsOfALongGapHasTheCauseOfTheWholeRecording`.
+**A loss that outlasts the scan: built and undone.** A range that ended in such a gap looked ahead, in steps of 6 minutes, until the track resumed or the session ended. That gave the right cause. But if a host stopped its video for good, each range read the entries of the rest of its session, up to the live end. The recordings tester, a model, then got 503 for a range that had ended 8 minutes earlier, after a site's loss and one restart. Losing the export is worse than its wrong label. `TestRangeFarBeforeTheEndOfALongLossHasItsCause` is an expected failure again.
 
 **A session that is lost whole cannot be reported.** The attempt gave `interrupted` to all time between the sessions of two generations. `TestSessionThatIsLostWholeIsReported` passed, and the case "show has ended" of `TestTimeBeforeANewSessionIsOffAirOnlyIfTheGenerationRecordsThatItsHostStopped` failed. Both have the same log: a show, its end, and a new session in the next generation. The attempt was undone, because it would report a possible loss after each restart between shows, for a fault that needs the loss of every copy.

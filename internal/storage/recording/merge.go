@@ -44,8 +44,6 @@ type trackSummary struct {
 	latestRun *Run
 	// hasHostFrames is true if the scan has frames that are not derived.
 	hasHostFrames bool
-	// precedesDistantLoss is true if the track's next frames are after the scan, and frames before them are lost.
-	precedesDistantLoss bool
 }
 
 func (t *trackSummary) addRecord(record *media.IndexRecord) error {
@@ -91,10 +89,8 @@ func (t *trackSummary) prepare(ctx context.Context) error {
 	}
 	config, err := t.findFirstConfig(ctx)
 	config.Track = t.config.Track
-	if t.config = config; err != nil {
-		return err
-	}
-	return t.findDistantLoss(ctx)
+	t.config = config
+	return err
 }
 
 // findStartKeyframe moves the start of the export back to the last saved keyframe at or before Range.From.

@@ -84,7 +84,7 @@ func (t *trackSummary) hasComparableNumbers() bool {
 }
 
 // findPrecedingRun looks further back if the range starts in a gap that is older than the scan. Only the number of the frame before it tells its cause.
-func (t *trackSummary) findPrecedingRun(ctx context.Context) (err error) {
+func (t *trackSummary) findPrecedingRun(ctx context.Context) error {
 	summary, earliest := t.index, t.earliestRun
 	if !summary.hasEarlierEntry || !t.hasComparableNumbers() || earliest != nil && !earliest.GetStartTime().After(summary.selection.From) {
 		t.precedingRun = nil
@@ -92,76 +92,34 @@ func (t *trackSummary) findPrecedingRun(ctx context.Context) (err error) {
 	} else if t.precedingRun != nil || earliest == nil || earliest.First == 0 {
 		return nil
 	}
-	t.precedingRun, err = t.findRunBeforeScan(ctx, earliest.Session)
-	t.lastRun = cmp.Or(t.lastRun, t.precedingRun)
-	return err
-}
-
-// findRunBeforeScan returns the track's last frames before the scan, or nil. It looks back until the start of session.
-func (t *trackSummary) findRunBeforeScan(ctx context.Context, session uint64) (found *Run, _ error) {
-	for end := t.index.entriesFrom; ; {
+	for end := summary.entriesFrom; ; {
 		start := end.Add(-media.BacklogReach)
-		last, err := t.visitRuns(ctx, start, end, func(run *Run) { found = selectLaterRun(found, run) })
-		if err != nil {
-			return nil, fmt.Errorf("read the index of channel %s before the range: %w", t.index.selection.Channel, err)
-		} else if end = start; found != nil || last == nil || start.Before(media.GetSessionStart(session)) {
-			return found, nil
+		if hasEntries, err := t.scanPrecedingRuns(ctx, start, end); err != nil {
+			return fmt.Errorf("read the index of channel %s before the range: %w", summary.selection.Channel, err)
+		} else if end = start; t.precedingRun != nil || !hasEntries || start.Before(media.GetSessionStart(earliest.Session)) {
+			t.lastRun = cmp.Or(t.lastRun, t.precedingRun)
+			return nil
 		}
 	}
 }
 
-// findRunAfterScan returns the first frames of session after the range, or nil. Frames that precede them can be in a later backlog record.
-func (t *trackSummary) findRunAfterScan(ctx context.Context, session uint64) (found *Run, _ error) {
-	for start := t.index.scanTo; ; start = start.Add(media.BacklogReach) {
-		wasFound := found != nil
-		last, err := t.visitRuns(ctx, start, start.Add(media.BacklogReach), func(run *Run) {
-			if run.Session == session && !t.index.isBeforeEnd(run.GetStartTime()) && (found == nil || run.First < found.First) {
-				found = run
-			}
-		})
-		if err != nil {
-			return nil, fmt.Errorf("read the index of channel %s after the range: %w", t.index.selection.Channel, err)
-		} else if wasFound || last == nil || last.FindSession() != session {
-			return found, nil
-		}
-	}
-}
-
-// findDistantLoss sets precedesDistantLoss if the range ends in a gap that outlasts the scan. Only the number of the frame after it tells its cause.
-func (t *trackSummary) findDistantLoss(ctx context.Context) error {
-	session := t.index.continuingSession
-	if session == 0 || t.config.Data == nil || !t.hasComparableNumbers() || t.findResumeTime().Before(maxTime) || t.lastRun != nil && t.lastRun.Session != session {
-		return nil
-	}
-	following, err := t.findRunAfterScan(ctx, session)
-	if following == nil {
-		return err
-	}
-	last := t.lastRun
-	if last == nil {
-		last, err = t.findRunBeforeScan(ctx, session)
-	}
-	t.precedesDistantLoss = t.hasLossBetween(last, following)
-	return err
-}
-
-// visitRuns passes the host's frames in the entries that were captured from from until to. It returns the last entry's record, or nil.
-func (t *trackSummary) visitRuns(ctx context.Context, from, to time.Time, visit func(*Run)) (last *media.IndexRecord, _ error) {
+// scanPrecedingRuns updates precedingRun with the entries that were captured from from until to.
+func (t *trackSummary) scanPrecedingRuns(ctx context.Context, from, to time.Time) (hasEntries bool, _ error) {
 	for record, err := range t.index.store.ScanIndex(ctx, t.index.selection.Channel, from, to) {
 		var runs []Run
 		if err == nil {
 			runs, err = ListRuns(record)
 		}
-		if last = record; err != nil {
-			return nil, err
+		if hasEntries = true; err != nil {
+			return false, err
 		}
 		for position, run := range runs {
 			if run.Track == t.config.Track && run.Count > 0 && !run.isDerived() && run.state != nil {
-				visit(&runs[position])
+				t.precedingRun = selectLaterRun(t.precedingRun, &runs[position])
 			}
 		}
 	}
-	return last, nil
+	return hasEntries, nil
 }
 
 // addBoundaryRuns updates the runs of t. Runs overlap where a host has resent frames.
@@ -185,13 +143,9 @@ func (t *trackSummary) addBoundaryRuns(runs []Run) {
 	}
 }
 
-// precedesLoss reports whether the host has numbered frames between lastRun and the track's next saved frames.
+// precedesLoss reports whether the host has numbered frames between lastRun and followingRun.
 func (t *trackSummary) precedesLoss() bool {
-	return t.precedesDistantLoss || t.hasLossBetween(t.lastRun, t.followingRun)
-}
-
-func (t *trackSummary) hasLossBetween(last, following *Run) bool {
-	switch {
+	switch last, following := t.lastRun, t.followingRun; {
 	case last == nil || following == nil || !t.hasComparableNumbers():
 		return false
 	case last.Session != following.Session:

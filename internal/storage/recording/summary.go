@@ -27,8 +27,6 @@ type indexSummary struct {
 	scanFrom, entriesFrom, scanTo time.Time
 	// backlogDelay is what scanTo has beyond media.BacklogReach.
 	backlogDelay time.Duration
-	// continuingSession is that of a show which is running at scanTo, or 0.
-	continuingSession uint64
 	// hasEarlierEntry is true if an entry of the scan was captured before Range.From.
 	hasEarlierEntry bool
 	// indexSpans has the scanned indexes. lastIndex is the last that has frames or events of the range.
@@ -87,9 +85,6 @@ func summarizeIndex(ctx context.Context, store Store, selection Range) (*indexSu
 		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime, maxTime, CauseOffAir})
 	} else if previous != nil {
 		summary.addOffAirSpan(offAirSpan{previous.Entry.CaptureTime.Add(maxOutage), maxTime, CauseOffAir})
-		if !summary.scanTo.IsZero() && summary.scanTo.Sub(previous.Entry.CaptureTime) < maxOutage {
-			summary.continuingSession = previous.FindSession()
-		}
 	}
 	return summary, nil
 }
