@@ -20,3 +20,5 @@
 **Result.** In a cluster that was upgraded from 5237dcef, with old and with new regional nodes, Go viewers of both releases got none of 6 private bids and all 3 later ones. Viewers with a token got all 9, without a gap.
 
 **Tests.** `TestPartsFromBeforeAChannelWasMadePublicNeedAToken`, which was the expected failure, `TestOnlyViewersWithATokenAreListedAChannelsPrivateTime` and `TestThumbnailOfAPublicChannelIsNotFromItsPrivateTime`.
+
+**A regression.** The viewers tester, a model, made an edge panic, which ended only that connection: a push viewer's token expired before the first public segment. The empty public view had the serial of the full one, so the response skipped its check for an empty window. Each view now has its own serial (`TestResponseThatLosesItsTokenIsNotSettledInThePublicView`).

@@ -244,7 +244,10 @@ func (c *channel) dropSlots(count int) {
 func (c *channel) storeView() {
 	c.next.serial++
 	stored := new(c.next)
-	stored.public = stored.buildPublicView()
+	if stored.public = stored.buildPublicView(); stored.public != nil {
+		c.next.serial++
+		stored.public.serial = c.next.serial
+	}
 	c.view.Store(stored)
 }
 

@@ -43,6 +43,15 @@ func (f *fixture) putPartsWithAccess(version uint64, isPrivate bool, count int) 
 	return last
 }
 
+func TestResponseThatLosesItsTokenIsNotSettledInThePublicView(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	f.putPartsWithAccess(1, true, 7)
+	f.putPartsWithAccess(2, false, 1)
+	current := f.openChannel().view.Load()
+	require.Empty(t, current.public.window)
+	require.NotEqual(t, current.serial, current.public.serial, "a response that is settled in one view would skip the checks of the other")
+}
+
 func TestOnlyViewersWithATokenAreListedAChannelsPrivateTime(t *testing.T) {
 	f := newFixture(t, servicetest.Options{})
 	token, err := f.service.playbackKeys.SignGrant(testChannel, auth.Grant{Expiry: f.service.now().Add(time.Hour)})
