@@ -66,6 +66,7 @@ type channel struct {
 	confirmedAt time.Time
 	cataloger   string
 	takeover
+	spareState
 	// wasCutOff is true if this node heard no other replica at the last step, so that one of them may have taken over.
 	wasCutOff bool
 	// needsExchange is true if another replica may have a later copy. replicas is that of the last step.
@@ -129,8 +130,8 @@ func (c *channel) startStep(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.updateHold(isListed, hasEntriesFrom(c.saved.position.NextIndex))
-	if c.startHandover(ctx, tasks, record) || isListed && (!record.Deleted || c.isPending()) {
+	c.updateHold(isListed || record.Deleted && c.isInvited(), hasEntriesFrom(c.saved.position.NextIndex))
+	if c.startHandover(ctx, tasks, record) || c.isInvited() || isListed && (!record.Deleted || c.isPending()) {
 		c.listedAt = time.Now()
 	} else if time.Since(c.listedAt) > unlistedLifetime && (!isListed || s.archive == nil || !s.hasDeletedEntries(record, media.FirstIndex(c.key.FirstGeneration))) {
 		// The catalog outlasts the entries from which discoverDeletedChannel would start it again.

@@ -57,7 +57,7 @@ type copyProgress struct {
 // listUncopiedPeers returns the peers that may have a slot which the archive and this disk lack. It needs the mutex.
 func (c *channel) listUncopiedPeers() []string {
 	s, record := c.service, c.getRecord()
-	if s.archive == nil || !record.Deleted || !slices.Contains(record.Replicas, s.env.Self.Name) {
+	if s.archive == nil || !record.Deleted || !slices.Contains(record.Replicas, s.env.Self.Name) && !c.isInvited() {
 		return nil
 	}
 	return slices.DeleteFunc(c.listPeers(record), func(name string) bool {
@@ -101,6 +101,8 @@ func (s *Service) copyDeletedChannels(ctx context.Context) {
 				})
 			}
 		}
+		c.promoteSpare()
+		c.inviteSpare(ctx)
 	}
 }
 

@@ -16,6 +16,8 @@ type knownRecord struct {
 	EarlierGenerations []uint32 `json:"earlier_generations,omitempty"`
 	// DeletedAt is zero if the record was not a tombstone.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
+	// Spares has the nodes that have become replicas after the deletion, in the order of their names.
+	Spares []string `json:"spares,omitempty"`
 }
 
 func newKnownRecord(last cluster.ReplicaSet, earlierSets []cluster.ReplicaSet) knownRecord {
@@ -26,7 +28,7 @@ func newKnownRecord(last cluster.ReplicaSet, earlierSets []cluster.ReplicaSet) k
 	return known
 }
 
-// getRecord returns the channel's record. That of a deleted channel has only its generations, the replicas of the last one, and its deletion as EndedAt.
+// getRecord returns the channel's record. That of a deleted channel has only its generations, the replicas of the last one with their spares, and its deletion as EndedAt.
 func (c *channel) getRecord() *cluster.Channel {
 	record := c.service.env.Directory.GetChannelRecord(c.key.ID)
 	if record.Revision > 0 && newChannelKey(&record) == c.key {
@@ -41,7 +43,7 @@ func (c *channel) getRecord() *cluster.Channel {
 	// deletion may be that of a later channel, so its generation says nothing about this one.
 	tombstone.Generation, tombstone.Replicas, tombstone.EndedAt = c.key.FirstGeneration, deletion.Replicas, deletion.Time
 	if known != nil {
-		if tombstone.Generation, tombstone.Replicas = known.Generation, known.Replicas; !known.DeletedAt.IsZero() {
+		if tombstone.Generation, tombstone.Replicas = known.Generation, slices.Concat(known.Replicas, known.Spares); !known.DeletedAt.IsZero() {
 			tombstone.EndedAt = known.DeletedAt
 		}
 		for _, generation := range known.EarlierGenerations {
@@ -66,7 +68,11 @@ func (c *channel) observeRecord(record *cluster.Channel) {
 // mergeKnownRecord takes that of a peer, which may be nil, if it is later.
 func (c *channel) mergeKnownRecord(other *knownRecord) {
 	if known := c.knownRecord.Load(); other != nil && (known == nil || known.DeletedAt.IsZero() && (!other.DeletedAt.IsZero() || other.Generation > known.Generation)) {
-		c.knownRecord.CompareAndSwap(known, other)
+		if c.knownRecord.CompareAndSwap(known, other); known != nil {
+			c.addSpares(known.Generation, known.Spares)
+		}
+	} else if other != nil {
+		c.addSpares(other.Generation, other.Spares)
 	}
 }
 

@@ -106,6 +106,7 @@ func (s *Service) serveCalls() {
 	serve(s, methodListCopies, s.handleListCopies)
 	serve(s, methodReadDeleted, s.handleReadDeleted)
 	serve(s, methodExportDeleted, s.handleExportDeleted)
+	serve(s, methodInviteSpare, s.handleInviteSpare)
 	serve(s, methodFindReplacement, s.handleFindReplacement)
 	serve(s, methodHasArchive, s.handleHasArchive)
 	serve(s, methodHasProbe, s.handleHasProbe)

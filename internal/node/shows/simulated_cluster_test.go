@@ -30,6 +30,8 @@ import (
 const (
 	simulatedChannel = "ch0"
 	simulatedArchive = "s3://shows"
+	// maxNodeCount includes the spares, whose names continue the alphabet.
+	maxNodeCount = 6
 )
 
 var replicaNames = []string{"a", "b", "c"}
@@ -40,7 +42,7 @@ type savedEntry struct {
 	slots  map[media.Track][]byte
 	// items has its frames and bids, and holders whether each node's disk has it.
 	items   []string
-	holders [3]bool
+	holders [maxNodeCount]bool
 }
 
 // simulatedCluster is three real services over a model of the part log and of the links.
@@ -52,7 +54,7 @@ type simulatedCluster struct {
 	name      string
 	store     *checkedStore
 	directory *cluster.Directory
-	nodes     [3]*simulatedNode
+	nodes     []*simulatedNode
 	// host is nil between sessions. Only the test's goroutine uses it and nextIndex.
 	host      *simulatedHost
 	nextIndex uint64
@@ -60,7 +62,7 @@ type simulatedCluster struct {
 	mutex   sync.Mutex // guards the fields below, and those of each node's process
 	entries []savedEntry
 	// isCut is true for a link that is down, by the indexes of its nodes.
-	isCut             [3][3]bool
+	isCut             [maxNodeCount][maxNodeCount]bool
 	notifiedShows     map[string]bool
 	isReceiverFailing bool
 	// sealedAt is zero, or when a restart of all replicas closed the generation.
@@ -98,7 +100,7 @@ func newSimulatedCluster(t *testing.T, name string, store *checkedStore, cluster
 		membership.Nodes = append(membership.Nodes, cluster.Node{Name: name, Role: cluster.RoleRegional, Region: name})
 		settings := config.Default()
 		settings.DataDirectory, settings.Archive = t.TempDir(), simulatedArchive
-		c.nodes[index] = &simulatedNode{cluster: c, index: index, name: name, config: settings}
+		c.nodes = append(c.nodes, &simulatedNode{cluster: c, index: index, name: name, config: settings})
 	}
 	c.directory = cluster.NewDirectory(membership)
 	c.directory.Apply(cluster.Update{Revision: 1, Membership: &membership, MembershipRevision: 1})
@@ -203,7 +205,7 @@ func (n *simulatedNode) eraseDisk() {
 
 // listReachable returns the running nodes that n has a link to, itself included. It needs the cluster's mutex.
 func (n *simulatedNode) listReachable() []*simulatedNode {
-	return slices.DeleteFunc(slices.Clone(n.cluster.nodes[:]), func(peer *simulatedNode) bool {
+	return slices.DeleteFunc(slices.Clone(n.cluster.nodes), func(peer *simulatedNode) bool {
 		return n.process == nil || peer.process == nil || n.cluster.isCut[n.index][peer.index]
 	})
 }
@@ -211,7 +213,7 @@ func (n *simulatedNode) listReachable() []*simulatedNode {
 // findPeer returns nil if the node called name is unreachable.
 func (p *simulatedProcess) findPeer(name string) (found *simulatedProcess) {
 	p.cluster.update(func() {
-		if peer := p.cluster.nodes[slices.Index(replicaNames, name)]; p.process == p && slices.Contains(p.listReachable(), peer) {
+		if peer := p.cluster.nodes[name[0]-'a']; p.process == p && slices.Contains(p.listReachable(), peer) {
 			found = peer.process
 		}
 	})
@@ -389,7 +391,7 @@ func (p *simulatedProcess) ScanIndex(ctx context.Context, _ string, _, _ time.Ti
 
 // maintainLog copies entries to the nodes that lack them, and expires what neither retention nor a reachable node's hold keeps.
 func (c *simulatedCluster) maintainLog() {
-	var holds [3]time.Time
+	var holds [maxNodeCount]time.Time
 	for index, node := range c.nodes {
 		if holds[index] = time.Now(); node.process != nil && node.process.getHold != nil {
 			if from, isHeld := node.process.getHold(); isHeld {
