@@ -29,6 +29,8 @@ type audioGrid struct {
 	// start is the decode time of position 0, and nextIndex the position after the latest frame.
 	start     time.Duration
 	nextIndex int64
+	// isStarted is false until the first restart with config. nextIndex is also 0 if all frames since a restart were surplus.
+	isStarted bool
 	// The errors are timestamps minus decode times, in frames.
 	smoothedError, latestError float64
 }
@@ -55,10 +57,10 @@ func FindFrameDuration(config media.TrackConfig) time.Duration {
 
 // restart moves position 0 to decodeTime, or to the end of the latest frame if that is later.
 func (g *audioGrid) restart(decodeTime time.Duration) {
-	if g.nextIndex > 0 {
+	if g.isStarted {
 		decodeTime = max(decodeTime, g.findDecodeTime(g.nextIndex))
 	}
-	g.start, g.nextIndex, g.smoothedError, g.latestError = decodeTime, 0, 0, 0
+	g.start, g.nextIndex, g.isStarted, g.smoothedError, g.latestError = decodeTime, 0, true, 0, 0
 }
 
 func (g *audioGrid) findDecodeTime(index int64) time.Duration {

@@ -233,6 +233,30 @@ func TestNewAudioFormatAndRestartAreDiscontinuities(t *testing.T) {
 	require.EqualValues(t, 2, stampFrame(media.TrackVideo0, 200, true).Discontinuity)
 }
 
+// The audio's timestamps stop, so each frame of its second discontinuity number is surplus.
+func TestAudioDoesNotOverlapAfterADiscontinuityWithOnlySurplusFrames(t *testing.T) {
+	const audio, video, millisecond = media.TrackAudio, media.TrackVideo0, time.Millisecond
+	var sequencer Sequencer
+	var frames []publish.Frame
+	sequencer.Configure(audio48kHz)
+	for _, input := range []struct {
+		track                 media.Track
+		timestamp, capturedAt time.Duration
+		count                 int
+	}{
+		{audio, 0, 0, 10}, {audio, -60 * millisecond, 0, 1}, {audio, -40 * millisecond, 0, 3},
+		{audio, -40 * millisecond, -time.Hour, 1}, {video, 0, -time.Hour, 3}, {audio, -20 * millisecond, -time.Hour, 4},
+		{audio, -20 * millisecond, -2 * time.Hour, 1}, {video, 0, -2 * time.Hour, 1}, {audio, 0, -2 * time.Hour, 10},
+	} {
+		for range input.count {
+			if frame, isSurplus := sequencer.Stamp(publish.Frame{Track: input.track, DecodeTime: input.timestamp, CaptureOffset: input.capturedAt - input.timestamp}); !isSurplus {
+				frames = append(frames, frame)
+			}
+		}
+	}
+	requireInvariants(t, frames)
+}
+
 func TestInvariantsHoldForAnyTimestamps(t *testing.T) {
 	steps := rapid.SampledFrom([]time.Duration{0, 0, 0, 20 * time.Millisecond, 20 * time.Millisecond, -60 * time.Millisecond, -time.Second, time.Second, 2 * time.Second, -time.Hour, time.Hour})
 	property.Check(t, func(t *rapid.T) {
