@@ -115,7 +115,19 @@ func (h *host) readStream(t *testing.T, stream []byte) (tracks [2][]exportedFram
 	return tracks
 }
 
-// checkArchive requires every acknowledged frame and bid once in the archived segments, and every slot in their source files.
+// requireOneTrackPerRun checks the pictures in a file of rendition. Each
+// encoder run has those of one track, which is rendition, or a higher one that substitutes for it.
+func requireOneTrackPerRun(t *testing.T, rendition media.Track, pictures []exportedFrame) {
+	runTracks := map[int]media.Track{}
+	for _, picture := range pictures {
+		if track, isKnown := runTracks[picture.runIndex]; isKnown && track != picture.Track || picture.Track > rendition {
+			t.Fatalf("the archive's %s has %s", rendition, picture)
+		}
+		runTracks[picture.runIndex] = picture.Track
+	}
+}
+
+// checkArchive requires every acknowledged frame once in the files of its own track, every bid once, and every slot in the source files.
 func (h *host) checkArchive(t *testing.T) {
 	shows, archived := h.cluster.archiveLog(t)
 	frameCounts, eventCounts := map[*writtenFrame]int{}, map[string]int{}
@@ -134,12 +146,17 @@ func (h *host) checkArchive(t *testing.T) {
 				if rendition != media.TrackVideo0 {
 					tracks[1] = nil
 				}
-				for _, frame := range slices.Concat(tracks[:]...) {
-					frameCounts[frame.writtenFrame]++
-					if last := lastFrames[frame.Track]; last != nil && (!frame.CaptureTime.After(last.CaptureTime) || frame.position < last.position) {
-						t.Fatalf("the archive has %s at %s after %s at %s", frame, frame.position, last, last.position)
+				requireOneTrackPerRun(t, rendition, tracks[0])
+				for slot, fileTrack := range []media.Track{rendition, media.TrackAudio} {
+					for _, frame := range tracks[slot] {
+						if frame.Track == fileTrack {
+							frameCounts[frame.writtenFrame]++
+						}
+						if last := lastFrames[fileTrack]; last != nil && (!frame.CaptureTime.After(last.CaptureTime) || frame.position < last.position) {
+							t.Fatalf("the archive's %s has %s at %s after %s at %s", fileTrack, frame, frame.position, last, last.position)
+						}
+						lastFrames[fileTrack] = &frame
 					}
-					lastFrames[frame.Track] = &frame
 				}
 				all := slices.Concat(tracks[:]...)
 				slices.SortStableFunc(all, func(a, b exportedFrame) int { return a.CaptureTime.Compare(b.CaptureTime) })

@@ -33,9 +33,16 @@ var (
 const maxSkew = time.Second / 30
 
 func TestEveryAcknowledgedFrameIsRecordedOnceInOrderAndInSync(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		checkSchedule(t, rand.New(rand.NewPCG(seed, 0)), drawStreamingOptions(rand.New(rand.NewPCG(seed, 1))))
-	})
+	runSeeds(t, checkSeed)
+}
+
+// In this seed, the first pictures of a host with three renditions share a segment with a host that has one.
+func TestSegmentOfTwoHostsWithOtherRenditionsIsInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { checkSeed(t, 1235) })
+}
+
+func checkSeed(t *testing.T, seed uint64) {
+	checkSchedule(t, rand.New(rand.NewPCG(seed, 0)), drawStreamingOptions(rand.New(rand.NewPCG(seed, 1))))
 }
 
 // runSeeds calls check in virtual time for each seed. With -stop-at-failure, it runs them in order up to the first that fails.
