@@ -47,7 +47,7 @@ Holding suspect frames until later ones explain them would be exact, and was not
 
 ## Limits
 
-A picture whose timestamp is up to 100 ms ahead, or 1 s at an irregular frame rate, is taken for the end of a gap, and the next pictures are bunched behind it. Two consecutive audio timestamps that are ahead by as much as their packets are late are taken for a gap too: one of 850 seeded shows was 65 ms off that way.
+A picture whose timestamp is up to 100 ms ahead, or 1 s at an irregular frame rate, is taken for the end of a gap, and the next pictures are bunched behind it. Two consecutive audio timestamps that are ahead by as much as their packets are late are taken for a gap too: one of 850 seeded shows was 65 ms off that way. That [now takes two about equal errors](bugs/wrong-38-two-wrong-audio-timestamps.md).
 
 ## Fixing the times
 

@@ -22,6 +22,8 @@ type audioGap struct {
 	// videoLead is how far the video was ahead of the last held frame when that arrived, if hasVideoLead is true.
 	videoLead    time.Duration
 	hasVideoLead bool
+	// deferred has at most the frame after a single held one, if its error is larger. Both can be outliers.
+	deferred []Times
 }
 
 // addAudioFrame times frame by the sample count, unless it follows a gap.
@@ -29,6 +31,13 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 	clock, gap, minGap := &audio.clock, &audio.gap, time.Duration(minGapFrames*float64(frame.Duration))
 	findError := func() time.Duration {
 		return clock.convertTimestamp(frame.DecodeTime) - clock.predictTime() - time.Duration(len(gap.held))*clock.interval
+	}
+	if len(gap.deferred) > 0 {
+		s.resolveDeferredFrame(audio, (findError()-clock.interval).Abs() > clock.interval/2)
+	}
+	if len(gap.held) == 1 && !gap.isStart && frame.Duration == clock.interval && findError() > gap.lastError+frame.Duration/2 {
+		gap.deferred = append(gap.deferred, frame)
+		return
 	}
 	switch {
 	case len(gap.held) == 0:
@@ -63,6 +72,17 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 		clock.moveTo(clock.recent[0] + pause)
 	}
 	s.placeFrame(audio, frame, clock.predictTime(), limit)
+}
+
+// resolveDeferredFrame releases the held frame, after a gap if isGap, and then adds the deferred one.
+func (s *trackSet) resolveDeferredFrame(audio *track, isGap bool) {
+	frame := popFirst(&audio.gap.deferred)
+	if isGap {
+		s.confirmGap(audio)
+	} else {
+		s.releaseGapFrames(audio)
+	}
+	s.addAudioFrame(audio, frame, false)
 }
 
 // confirmGap releases the held frames after a gap. A buffer has the timestamp of its

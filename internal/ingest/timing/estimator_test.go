@@ -126,6 +126,32 @@ func TestShortRunsOfWrongTimestampsChangeNothing(t *testing.T) {
 	})
 }
 
+// checkTwoWrongAudioTimestamps adds firstError and secondError to the timestamps of two consecutive audio frames, at 100 positions.
+// A frame that arrives late as well seems to follow a gap.
+func checkTwoWrongAudioTimestamps(t *testing.T, firstError, secondError time.Duration) {
+	for seed := range 100 {
+		show := encoderShow{videoInterval: time.Second / 24, arrivalJitter: 30 * time.Millisecond, random: rand.New(rand.NewPCG(uint64(seed), 0))}
+		timestampErrors := map[int]time.Duration{200 + seed: firstError, 201 + seed: secondError}
+		frames := show.run(t, func(track media.Track, number int, _ time.Duration) time.Duration {
+			if track == media.TrackAudio {
+				return timestampErrors[number]
+			}
+			return 0
+		})
+		requireAligned(t, frames, 0, 33*time.Millisecond)
+		require.Zero(t, countSurplus(frames))
+	}
+}
+
+func TestTwoAudioTimestampsWithRisingErrorsAreNoGap(t *testing.T) {
+	checkTwoWrongAudioTimestamps(t, 55*time.Millisecond, 307*time.Millisecond)
+	checkTwoWrongAudioTimestamps(t, 55*time.Millisecond, 80*time.Millisecond)
+}
+
+func TestTwoAudioTimestampsWithEqualErrorsAreNoGap(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) { checkTwoWrongAudioTimestamps(t, 55*time.Millisecond, 55*time.Millisecond) })
+}
+
 func TestStepsThatReturnDoNotAccumulate(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		show, faulty := drawShow(t), drawTrack(t)

@@ -142,6 +142,9 @@ func (s *trackSet) finishFrame(target *track, frame Times) {
 
 func (s *trackSet) advance(now time.Duration) {
 	for _, source := range s.started {
+		if deferred := source.gap.deferred; len(deferred) > 0 && now-source.gap.held[0].ArrivedAt > gapTimeout {
+			s.resolveDeferredFrame(source, true)
+		}
 		if held := source.gap.held; len(held) > 0 && now-held[len(held)-1].ArrivedAt > gapTimeout {
 			s.confirmGap(source)
 		}
