@@ -223,3 +223,15 @@ The same model read the removed and changed lines of the tests after 25d04083.
 | Failover tests on a memory file system | `.ci/known-bugs` runs six of them on a real disk, where they pass, so they cannot be expected failures. CI does not: [other writers of its disk](browser-tests-on-slow-machines.md) have failed it once, and 46 passing runs here say little about that |
 | `transcode: off` for sellers and stock players | **Not restored.** A pause starts a derived rendition, whose barcode the recorder cannot read, so the tests would fail by chance. The other end-to-end tests of shows use the default |
 | The other easier inputs of the browser tests | **Not restored,** for the reasons in their sections above |
+
+## A second reading of commit 39f37cca
+
+A model that had not written the commit read its three expected failures. It did not run the two browser tests.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins` | The same limit, with a harder input. **Narrower:** no test had the original input, which passes. It now fails mainly through the late start: a node for 20 admits 30, and 27 if the viewers lag by 0 or 1 parts, in 20 of 20 runs each. The ordinary test that shares its helper is unchanged | The original is the ordinary test `TestHLSViewersWhoAtOnceFetchThreePartsBehindFillANodeToItsCapacity` |
+| `TestHLSJSKeepsAudioThatArrivesOnceASecond` | Stricter: the same input and limit must hold in 25 runs | Unchanged |
+| `TestVideoJSStepsDownToADerivedRendition` | Stricter: the same input and limit must hold in 10 runs | Unchanged |
+
+In the last two, any failure of any run counts as the bug. A missing browser or player now skips only the subtests, so `.ci/known-bugs` reports an unexpected pass in place of a skip. Once the bugs are fixed, all runs must fit the 10 minutes of `knownbug.ExpectFailure`, or the repetition must go.

@@ -482,6 +482,10 @@ func testJoinsWithABacklog(t *testing.T, backlogPartCount int) {
 
 func TestDistantHLSViewersAreNotTakenForTheBacklogOfJoins(t *testing.T) { testDistantJoins(t, 1, 0) }
 
+func TestHLSViewersWhoAtOnceFetchThreePartsBehindFillANodeToItsCapacity(t *testing.T) {
+	testDistantJoins(t, 3, 0)
+}
+
 func TestHLSViewersThreePartsBehindAreNotTakenForTheBacklogOfJoins(t *testing.T) {
 	knownbug.ExpectFailure(t, "LIVE-7", func(t *testing.T) { testDistantJoins(t, 3, 4) })
 }
