@@ -24,7 +24,7 @@ The shortest window was chosen because it lags least behind a drifting device.
 | ±30 ms of jitter, and a tenth missing | 42 ms | 85 ms | 63 ms |
 | Three frames stamped 1 ms apart | 1 ms | 21 ms | 21 ms, and 1 of 564 frames discarded |
 
-[Later fixes](wrong-38-remaining-misalignments.md) cover the second and the last row.
+Later fixes of the second and the last row [were undone](wrong-38-bunches-undone.md).
 
 **Still open.** What remains is mostly the video's own error: the median of a second's timestamps is up to 24 ms off. Smoothing them was not built, because it would mistime a camera whose frame rate really varies. A step of 40 ms in the video's timestamps is equal to one dropped picture at 25 fps, so timestamps cannot show it.
 

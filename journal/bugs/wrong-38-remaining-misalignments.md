@@ -4,6 +4,8 @@
 
 ## Fixed
 
+The first three fixes [were undone](wrong-38-bunches-undone.md), and their two tests are expected failures.
+
 | Input | Cause | Fix | Before | After |
 |---|---|---|--:|--:|
 | Two of every four audio frames are missing | The track's clock and the audio grid took a gap under 2.5 frames for jitter | After timestamps without jitter, both follow a gap of exactly two frames at once | 42 ms | Within a frame |

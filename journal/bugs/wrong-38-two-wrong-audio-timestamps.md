@@ -13,7 +13,7 @@
 | 2,000 with up to 500 ms | 7 | 0 |
 | 25 runs of 150 draws, of each of nine property tests | 3 | 1 |
 
-Every show that fails after the fix also failed before it.
+Every show that fails after the fix also failed before it. The last one is [another bug](wrong-38-two-early-pictures.md).
 
 | Option | Why not |
 |---|---|

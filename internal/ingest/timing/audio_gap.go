@@ -5,8 +5,6 @@ import "time"
 const (
 	// minGapFrames is the error, in frames, from which audio follows a gap without waiting for a run of errors.
 	minGapFrames = 2.5
-	// So it does a gap of exactGapFrames after timestamps without jitter. One missing frame leaves the tracks under a picture apart.
-	exactGapFrames = 2
 	// gapTimeout limits the wait for the frame after one that seems to end a gap.
 	gapTimeout = 100 * time.Millisecond
 )
@@ -63,7 +61,7 @@ func (s *trackSet) addAudioFrame(audio *track, frame Times, isFirst bool) {
 	limit := s.findGapLimit(audio, frame)
 	s.revertStep(audio, frame, limit)
 	size := findError()
-	isGap := size > minGap+max(findMedian(clock.usualErrors), 0) || (size-exactGapFrames*frame.Duration).Abs() <= timestampTolerance && clock.isExact()
+	isGap := size > minGap+max(findMedian(clock.usualErrors), 0)
 	if isFirst && s.capture.hasUplink || isGap && size < 2*limit.support && limit.allowsGap(size) && !clock.scatter.explains(size) {
 		*gap = audioGap{held: append(gap.held, frame), firstError: size, lastError: size, isStart: isFirst}
 		return

@@ -1,7 +1,6 @@
 package timing
 
 import (
-	"math"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -27,12 +26,11 @@ type audioGrid struct {
 	sampleRate   uint32
 	frameSamples int64
 	// start is the decode time of position 0, and nextIndex the position after the latest frame.
-	start     time.Duration
-	nextIndex int64
+	start         time.Duration
+	nextIndex     int64
+	smoothedError float64
 	// isStarted is false until the first restart with config. nextIndex is also 0 if all frames since a restart were surplus.
 	isStarted bool
-	// The errors are timestamps minus decode times, in frames.
-	smoothedError, latestError float64
 }
 
 func (g *audioGrid) configure(config media.TrackConfig) {
@@ -60,7 +58,7 @@ func (g *audioGrid) restart(decodeTime time.Duration) {
 	if g.isStarted {
 		decodeTime = max(decodeTime, g.findDecodeTime(g.nextIndex))
 	}
-	g.start, g.nextIndex, g.isStarted, g.smoothedError, g.latestError = decodeTime, 0, true, 0, 0
+	g.start, g.nextIndex, g.smoothedError, g.isStarted = decodeTime, 0, 0, true
 }
 
 func (g *audioGrid) findDecodeTime(index int64) time.Duration {
@@ -76,17 +74,11 @@ func (g *audioGrid) roundUp(duration time.Duration) time.Duration {
 	return media.TicksToDuration(frameCount*g.frameSamples, g.sampleRate).Round(time.Microsecond)
 }
 
-// followsExactGap reports whether exactGapFrames are missing after a frame without jitter. difference is in frames.
-func (g *audioGrid) followsExactGap(difference float64) bool {
-	tolerance := timestampTolerance.Seconds() * float64(g.sampleRate) / float64(g.frameSamples)
-	return math.Abs(g.latestError-g.smoothedError) <= tolerance && math.Abs(difference-g.latestError-exactGapFrames) <= tolerance
-}
-
 // placeFrame returns the decode time of the next frame, which has timestamp on the session's media clock.
 func (g *audioGrid) placeFrame(timestamp time.Duration) (decodeTime time.Duration, isSurplus bool) {
 	difference := (timestamp - g.findDecodeTime(g.nextIndex)).Seconds() * float64(g.sampleRate) / float64(g.frameSamples)
 	switch {
-	case difference > maxGridJitter || g.followsExactGap(difference):
+	case difference > maxGridJitter:
 		emptyCount := int64(difference + 0.5)
 		g.nextIndex, g.smoothedError = g.nextIndex+emptyCount, difference-float64(emptyCount)
 	case difference < -maxGridJitter:
@@ -101,6 +93,5 @@ func (g *audioGrid) placeFrame(timestamp time.Duration) (decodeTime time.Duratio
 	if decodeTime = g.findDecodeTime(g.nextIndex); !isSurplus {
 		g.nextIndex++
 	}
-	g.latestError = (timestamp - decodeTime).Seconds() * float64(g.sampleRate) / float64(g.frameSamples)
 	return decodeTime, isSurplus
 }

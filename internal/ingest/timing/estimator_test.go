@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -29,6 +30,8 @@ type encoderShow struct {
 	audioDrift float64
 	// isAudioMissing, if set, selects the audio frames that the encoder leaves out.
 	isAudioMissing func(number int) bool
+	// findWriteDelay, if set, returns how long the encoder holds a frame.
+	findWriteDelay func(track media.Track, number int, position time.Duration) time.Duration
 	random         *rand.Rand
 }
 
@@ -54,6 +57,9 @@ func (s encoderShow) run(t require.TestingT, findError func(track media.Track, n
 		for number, position := 0, time.Duration(0); position < encoderShowLength; number, position = number+1, position+interval {
 			if track == media.TrackAudio && s.isAudioMissing != nil && s.isAudioMissing(number) {
 				continue
+			}
+			if s.findWriteDelay != nil {
+				writtenAt = max(writtenAt, position+s.findWriteDelay(track, number, position))
 			}
 			writtenAt = max(writtenAt, position+s.lags[track]+s.drawBetween(0, s.arrivalJitter))
 			timestamp := (time.Hour + position + findError(track, number, position)).Truncate(time.Millisecond)
@@ -150,6 +156,24 @@ func TestTwoAudioTimestampsWithRisingErrorsAreNoGap(t *testing.T) {
 
 func TestTwoAudioTimestampsWithEqualErrorsAreNoGap(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) { checkTwoWrongAudioTimestamps(t, 55*time.Millisecond, 55*time.Millisecond) })
+}
+
+// This is the draw of TestShortRunsOfWrongTimestampsChangeNothing with -rapid.seed=20004155.
+func TestWrongVideoTimestampsCauseNoDiscontinuityWhileAudioLags(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		const period, maxSize = 24, 500 * time.Millisecond
+		show := encoderShow{
+			videoInterval: time.Second / 15, arrivalJitter: time.Millisecond,
+			lags: map[media.Track]time.Duration{media.TrackAudio: time.Second}, random: rand.New(rand.NewPCG(6, 0)),
+		}
+		frames := show.run(t, func(track media.Track, number int, _ time.Duration) time.Duration {
+			if track != media.TrackAudio && number >= period && number%period < maxOutlierCount {
+				return show.drawBetween(-maxSize, maxSize)
+			}
+			return 0
+		})
+		requireAligned(t, frames, 0, 33*time.Millisecond)
+	})
 }
 
 func TestStepsThatReturnDoNotAccumulate(t *testing.T) {
@@ -329,7 +353,9 @@ func TestMissingAudioFramesAreNotTakenForJitter(t *testing.T) {
 }
 
 func TestTracksAreAtMostOneFrameApartWithHalfOfTheAudioMissing(t *testing.T) {
-	requireAlignedWithMissingAudio(t, func(number int) bool { return number%4 > 1 })
+	knownbug.ExpectFailure(t, "WRONG-38", func(t *testing.T) {
+		requireAlignedWithMissingAudio(t, func(number int) bool { return number%4 > 1 })
+	})
 }
 
 func TestTracksAreAtMostOneFrameApartWithAudioThatJittersAndIsMissing(t *testing.T) {
@@ -346,8 +372,35 @@ func TestTracksAreAtMostOneFrameApartWithAudioThatJittersAndIsMissing(t *testing
 	})
 }
 
-// The encoder stamps each frame when it leaves, and its input comes in buffers of several frames.
+// The encoder stamps each frame when it leaves, and emits the frames of a stall 1 ms apart.
+func TestAudioThatIsStampedAfterAStallRealignsWithinOneSecond(t *testing.T) {
+	const stallNumber = 250
+	for _, stall := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		findDelay := func(track media.Track, number int, _ time.Duration) time.Duration {
+			if track != media.TrackAudio || number < stallNumber {
+				return 0
+			}
+			return max(stall-time.Duration(number-stallNumber)*(audioInterval-time.Millisecond), 0)
+		}
+		show := encoderShow{hasUplink: true, videoInterval: time.Second / 30, findWriteDelay: findDelay, random: rand.New(rand.NewPCG(0, 0))}
+		var misalignedDuration, videoShift time.Duration
+		for _, frame := range show.run(t, findDelay) {
+			if shift := frame.stamped.DecodeTime - frame.position; frame.track.IsVideo() {
+				videoShift = shift
+			} else if !frame.isSurplus && frame.position > time.Second && (shift-videoShift).Abs() > 100*time.Millisecond {
+				misalignedDuration += audioInterval
+			}
+		}
+		assert.Less(t, misalignedDuration, time.Second, "after a stall of %s", stall)
+	}
+}
+
 func TestAudioThatIsStampedInBunchesKeepsItsFramesAndItsTimes(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-38", checkBunchedAudio)
+}
+
+// In checkBunchedAudio, the encoder stamps each frame when it leaves, and its input comes in buffers of several frames.
+func checkBunchedAudio(t *testing.T) {
 	for bunchSize := 2; bunchSize <= 6; bunchSize++ {
 		for _, distance := range []time.Duration{time.Millisecond, 2 * time.Millisecond} {
 			t.Run(fmt.Sprint(bunchSize, " frames ", distance, " apart"), func(t *testing.T) {

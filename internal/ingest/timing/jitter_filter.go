@@ -9,8 +9,6 @@ const (
 	jitterWindow = 32
 	// minJitterSamples is the number of frames after which the jitter is known.
 	minJitterSamples = 4
-	// maxBunchedShare is several times the share of frames that jitter puts within timestampTolerance after their predecessor.
-	maxBunchedShare = 0.25
 )
 
 // jitterFilter measures how far a track's timestamps scatter around its predicted times.
@@ -24,17 +22,9 @@ type jitterFilter struct {
 	jitter     time.Duration
 	// bias is the recent mean of the errors. Missing frames scatter the errors too, but only in one direction.
 	bias time.Duration
-	// bunchedShare is the recent share of such frames. Their errors follow from their positions in a buffer, and are no jitter.
-	bunchedShare float64
 }
 
-// addError takes a frame whose timestamp follows the previous one by advance.
-func (f *jitterFilter) addError(frameError, advance time.Duration) {
-	var bunchedCount float64
-	if isBunched(advance) {
-		bunchedCount = 1
-	}
-	f.bunchedShare += (bunchedCount - f.bunchedShare) / float64(min(f.count+1, jitterWindow))
+func (f *jitterFilter) addError(frameError time.Duration) {
 	if f.count++; f.count > len(f.errors) {
 		f.curvatures = appendRecent(f.curvatures, (frameError - 2*f.errors[0] + f.errors[1]).Abs())
 		f.jitter += (min(findMedian(f.curvatures), maxUnsupportedGap) - f.jitter) / time.Duration(min(max(f.count-minJitterSamples, 1), jitterWindow))
@@ -43,14 +33,9 @@ func (f *jitterFilter) addError(frameError, advance time.Duration) {
 	f.errors = [2]time.Duration{frameError, f.errors[0]}
 }
 
-func isBunched(advance time.Duration) bool { return advance > 0 && advance <= timestampTolerance }
-
-// hasBunches reports whether the encoder gives the frames of a buffer nearly one timestamp.
-func (f *jitterFilter) hasBunches() bool { return f.bunchedShare > maxBunchedShare }
-
 // explains reports whether an error is within the track's jitter, which is at least minJitter.
 func (f *jitterFilter) explains(frameError time.Duration) bool {
-	return f.count > minJitterSamples && f.jitter >= minJitter && !f.hasBunches() && f.bias.Abs() <= f.jitter/2 && frameError.Abs() <= 2*f.jitter
+	return f.count > minJitterSamples && f.jitter >= minJitter && f.bias.Abs() <= f.jitter/2 && frameError.Abs() <= 2*f.jitter
 }
 
 // findCorrection returns the share of an error by which the clock follows the mean of the errors.

@@ -72,11 +72,6 @@ func (c *trackClock) convertTimestamp(timestamp time.Duration) time.Duration {
 
 func (c *trackClock) predictTime() time.Duration { return c.recent[0] + c.interval }
 
-// isExact reports whether the latest timestamps were the predicted ones.
-func (c *trackClock) isExact() bool {
-	return len(c.run) == 0 && len(c.usualErrors) > 0 && max(slices.Max(c.usualErrors), -slices.Min(c.usualErrors)) <= timestampTolerance
-}
-
 // moveTo makes the latest frame's time latest, and forgets the earlier ones.
 func (c *trackClock) moveTo(latest time.Duration) {
 	for index := range c.recent {
@@ -142,15 +137,13 @@ func (c *trackClock) addInterval(interval time.Duration) {
 
 // addFrame records that frame has the time placed. It returns the step of the timestamps that frame confirms, or 0.
 func (c *trackClock) addFrame(frame Times, placed time.Duration, limit gapLimit) (step time.Duration) {
-	frameError, advance := c.convertTimestamp(frame.DecodeTime)-placed, frame.DecodeTime-c.timestamp
-	isRepeated := advance == 0
+	frameError, isRepeated := c.convertTimestamp(frame.DecodeTime)-placed, frame.DecodeTime == c.timestamp
 	copy(c.recent[1:], c.recent[:])
 	c.recent[0], c.timestamp, c.arrivedAt = placed, frame.DecodeTime, frame.ArrivedAt
 	if isRepeated {
 		c.scatter = jitterFilter{}
 	} else if frame.Duration > 0 {
-		c.scatter.addError(frameError, advance)
-		isRepeated = isBunched(advance) && c.scatter.hasBunches()
+		c.scatter.addError(frameError)
 	}
 	if c.scatter.explains(frameError) {
 		c.moveTo(placed + c.scatter.findCorrection(frameError))
