@@ -235,3 +235,18 @@ A model that had not written the commit read its three expected failures. It did
 | `TestVideoJSStepsDownToADerivedRendition` | Stricter: the same input and limit must hold in 10 runs | Unchanged |
 
 In the last two, any failure of any run counts as the bug. A missing browser or player now skips only the subtests, so `.ci/known-bugs` reports an unexpected pass in place of a skip. Once the bugs are fixed, all runs must fit the 10 minutes of `knownbug.ExpectFailure`, or the repetition must go.
+
+## Second readings of the changes after commit e4710d8a
+
+Each reader is a model that did not write the change.
+
+| Test | Was the original wrong? | Verdict |
+|---|---|---|
+| K92's test | Yes | As strict |
+| `TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage` | Yes: it could never pass | The replacement had dropped `checkEntries`, which is back |
+| `joiner.json`, three delays of 300 ms | They described the removed wait | As strict in Go. In TypeScript the delay was the only sign of an acceptance, as a mutation showed, so that test now checks `accepted` |
+| `TestLongerPathRegainsVideoWhileAnotherDestinationHasLateAudio` | No | As strict: its body moved into a helper |
+| `runWriteSchedule` and `clock.json` | They assumed that a session starts with its publisher | As strict |
+| `TestOnePingIsOutstandingUntilItsResponse` | No | The same assertions, but **narrower:** only for ffmpeg. No test checks the round trip or a wrong response of another client |
+| `checkArchive` of `test/frames` | Yes: it took a substituted picture for a repeat | As strict, and it also requires one track for each encoder run |
+| `TestMethodsRefuseEdgesAndRemovedNodes` | No | Edges may call one more method, `replica.read_segment.v1`. It returns only live entries, which their subscriptions give them too |

@@ -58,7 +58,7 @@ func TestMethodsRefuseEdgesAndRemovedNodes(t *testing.T) {
 			edgeMethods = append(edgeMethods, method)
 		}
 	}
-	require.ElementsMatch(t, []string{"directory.poll", "directory.poll_page", "directory.get_record", "ingest.GetShowStatus", "ingest.ListEventEntries", "ingest.ListEventEntries.v2", "edge.get_offer", "shows.add_audience.v1", "shows.read_file.v1", "shows.read_thumbnail.v1"}, edgeMethods)
+	require.ElementsMatch(t, []string{"directory.poll", "directory.poll_page", "directory.get_record", "ingest.GetShowStatus", "ingest.ListEventEntries", "ingest.ListEventEntries.v2", "edge.get_offer", "replica.read_segment.v1", "shows.add_audience.v1", "shows.read_file.v1", "shows.read_thumbnail.v1"}, edgeMethods)
 }
 
 func TestMessagesNeedTheSendersRole(t *testing.T) {

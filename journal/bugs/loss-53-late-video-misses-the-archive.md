@@ -9,3 +9,5 @@
 **Cost.** Parts that are never saved hold expiry for up to a segment, a search interval and a checkpoint interval longer. A cataloger of an earlier release never resets the count, so an upgraded replica can hold expiry until that one is upgraded or has closed the show.
 
 **Tests.** `TestLatePartsAreArchivedAfterAnOutageBeyondTheBacklogReach` failed before, for the store and for the cluster. `TestPartsThatAreNeverSavedHoldNoExpiryAfterTheBacklogReach` checks that the hold ends. The tester's case now holds.
+
+**A regression.** The recordings tester, a model, erased a channel's directory in the archive while its parts were awaited. The last search then failed for ever, which held the expiry of every channel on its replicas, and their drains. A search that finds no file now counts the log's slots alone (`TestPartsThatAreNeverSavedHoldNoExpiryAfterTheirShowIsErasedFromTheArchive`).

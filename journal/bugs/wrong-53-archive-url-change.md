@@ -13,3 +13,5 @@
 **Limits.** Closed shows and segments that an earlier release has written are not compared, so a move still needs a copy after the change. An endpoint that changes only in the environment is not noticed.
 
 **Tests.** `TestArchiveAtAnotherURLGetsTheSegmentsThatItLacks` and `TestExpiredSegmentsOfAnotherArchiveAreGapsThatACopyFills` failed before the fix.
+
+**A cost that a tester measured.** If nodes reach one store by different URLs, a restart of a cataloger posts `show.archived` three times for each show that ended in the last 7 minutes. It stays, since a moved store needs the same step for its playlists.

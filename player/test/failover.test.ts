@@ -50,9 +50,10 @@ for (const { name, spread, steps } of hedgerVectors) {
 for (const { name, spread, edge_urls, steps } of joinerVectors) {
   test(`joiner: ${name}`, () => {
     const joiner = new Joiner(edge_urls, spread);
-    for (const [index, { url, attempt, delay }] of steps.entries()) {
+    for (const [index, { url, attempt, delay, accepted }] of steps.entries()) {
       assert.equal(joiner.edgeUrl, url, `edge of step ${index}`);
       assert.equal(joiner.observe(convertKeys<Attempt>(attempt)), delay, `delay after step ${index}`);
+      assert.equal(attempt.outcome === "live" && joiner.edgeUrl === url, accepted, `result of step ${index}`);
     }
   });
 }

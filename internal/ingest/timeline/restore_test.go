@@ -100,6 +100,7 @@ func TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage(t *testing.T
 	s.restoreAudio(session, 9, testStart.Add(-10*time.Minute))
 	s.cutter.Finish(true, s.getTime())
 	s.advance(s.now + time.Second)
+	s.checkEntries()
 	s.findCarrier(session, 9)
 	require.Equal(t, FramesSettled, s.cutter.FindFrameState(session, media.TrackAudio, media.FrameRange{First: 9, End: 10}))
 }

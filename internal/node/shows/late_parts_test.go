@@ -59,3 +59,14 @@ func TestPartsThatAreNeverSavedHoldNoExpiryAfterTheBacklogReach(t *testing.T) {
 		s.requireNoHold(c)
 	})
 }
+
+func TestPartsThatAreNeverSavedHoldNoExpiryAfterTheirShowIsErasedFromTheArchive(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
+		s.runShowWithUnsavedVideo(c)
+		for name := range s.store.copyFiles() {
+			s.store.overwriteFile(name, nil)
+		}
+		s.runFor(media.BacklogReach + time.Minute)
+		s.requireNoHold(c)
+	})
+}

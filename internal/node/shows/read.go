@@ -29,6 +29,15 @@ const (
 
 // readSlots is a replay.ReadSlots for this node's disk, then the other replicas, and then the archive.
 func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.Slot {
+	return c.readSlotsWith(ctx, keys, c.service.archive != nil)
+}
+
+// readLogSlots is readSlots without the archive.
+func (c *channel) readLogSlots(ctx context.Context, keys []media.PartKey) []replay.Slot {
+	return c.readSlotsWith(ctx, keys, false)
+}
+
+func (c *channel) readSlotsWith(ctx context.Context, keys []media.PartKey, usesArchive bool) []replay.Slot {
 	slots, record := make([]replay.Slot, len(keys)), c.getRecord()
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
@@ -47,7 +56,7 @@ func (c *channel) readSlots(ctx context.Context, keys []media.PartKey) []replay.
 			if latest := c.getRecord(); latest.Deleted {
 				slot.Payload, slot.Err = c.readDeleted(ctx, latest, key)
 			}
-			if slot.Payload == nil && c.service.archive != nil && errors.Is(slot.Err, replica.ErrAbsent) {
+			if slot.Payload == nil && usesArchive && errors.Is(slot.Err, replica.ErrAbsent) {
 				if payload, err := c.readArchivedSlot(ctx, key, !errors.Is(slot.Err, replica.ErrRemoved)); !errors.Is(err, replica.ErrAbsent) || payload != nil {
 					slot.Payload, slot.Err = payload, err
 				}

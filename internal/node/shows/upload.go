@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -185,6 +186,10 @@ func (c *channel) archiveSegment(ctx context.Context, job segmentJob) error {
 	} else if job.plan.IsArchived() && !c.service.isInOtherStore(&job.plan.Segment) {
 		isLastSearch := !c.canGetParts(job.plan)
 		input, err := replay.LoadAll(ctx, c.readSlots, c.key.ID, job.plan)
+		if errors.Is(err, fs.ErrNotExist) {
+			// The channel's files may be erased. Only the log can have a part that the archive lacks.
+			input, err = replay.LoadAll(ctx, c.readLogSlots, c.key.ID, job.plan)
+		}
 		if err != nil {
 			if isLastSearch && errors.Is(err, replay.ErrDamaged) {
 				c.stopAwaitingParts(job) // Every later search would fail too.
