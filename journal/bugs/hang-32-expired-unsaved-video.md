@@ -14,3 +14,5 @@
 **Cost.** Reports use a field that they left empty, which earlier releases ignore. While a follower is of 5237dcef or unreachable, the outcome waits until the origin expires the slot itself.
 
 **Test.** `TestVideoThatExpiresUnsavedIsReportedAsDiscarded`.
+
+**Left,** as the last tester, a model, found: the archive's `show.json` gives such video the cause `expired`, not `not_saved`, and the replay keeps the undecodable pictures after it, up to the next keyframe. No fix was tried.

@@ -34,3 +34,5 @@ The other two changes also gained nothing at 0.8 Mbit/s, in three runs each, and
 - A cap that begins with the loss is not known yet, and a follower behind it can still win.
 
 **Tests.** `TestFollowerBehindACapDoesNotSucceedALostOrigin`, `TestFollowersThatAreBothBehindACapElectOneWithoutDelay`.
+
+**A cost that the viewers tester, a model, measured.** If only the link from the origin's site to the near follower is capped, the far one wins too. With that one 210 ms away, viewers had 71 to 87% of the bitrate in 13 of 20 runs, and 8 runs had over 6 s without video. Before, they had 90% or more and no such outage. A follower cannot tell that cap from one on its region, since its link to the other follower is idle. The fix stays, because the earlier bug cost audio and listed parts.

@@ -22,3 +22,5 @@
 **Tests.** `TestPartsFromBeforeAChannelWasMadePublicNeedAToken`, which was the expected failure, `TestOnlyViewersWithATokenAreListedAChannelsPrivateTime` and `TestThumbnailOfAPublicChannelIsNotFromItsPrivateTime`.
 
 **A regression.** The viewers tester, a model, made an edge panic, which ended only that connection: a push viewer's token expired before the first public segment. The empty public view had the serial of the full one, so the response skipped its check for an empty window. Each view now has its own serial (`TestResponseThatLosesItsTokenIsNotSettledInThePublicView`).
+
+The same tester read that a request on a cold edge could reload a view that had meanwhile gained private slots. A unit test confirmed it, and such a request now keeps its view until its next poll (`TestRequestThatBeganOnAColdChannelReloadsNoPrivateTime`).

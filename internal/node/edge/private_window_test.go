@@ -3,6 +3,7 @@ package edge
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,15 @@ func TestResponseThatLosesItsTokenIsNotSettledInThePublicView(t *testing.T) {
 	current := f.openChannel().view.Load()
 	require.Empty(t, current.public.window)
 	require.NotEqual(t, current.serial, current.public.serial, "a response that is settled in one view would skip the checks of the other")
+}
+
+func TestRequestThatBeganOnAColdChannelReloadsNoPrivateTime(t *testing.T) {
+	f := newFixture(t, servicetest.Options{})
+	cold := f.openChannel().view.Load()
+	f.putPartsWithAccess(1, true, 7)
+	f.putPartsWithAccess(2, false, 9)
+	reloaded := f.openChannel().reloadView(cold)
+	require.False(t, slices.ContainsFunc(reloaded.window, reloaded.isFromPrivateTime))
 }
 
 func TestOnlyViewersWithATokenAreListedAChannelsPrivateTime(t *testing.T) {

@@ -37,6 +37,8 @@ func (c *channel) reloadView(current *view) *view {
 	switch latest := c.view.Load(); {
 	case current.isRestricted && latest.accessVersion != current.accessVersion:
 		return current
+	case !current.isRestricted && !current.isPrivate && current.public == nil && latest.public != nil:
+		return current // The request has shown no token for the slots that have arrived since.
 	case current.isRestricted && latest.public != nil:
 		return latest.public
 	default:
