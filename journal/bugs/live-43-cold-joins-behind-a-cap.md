@@ -1,0 +1,29 @@
+# LIVE-43: cold joins at a capped site delay live audio for seconds (open)
+
+**Found by** the viewers tester, a model. Sixteen viewers of four channels failed over to a site that had none of those channels, and was capped at 0.8 Mbit/s, three times their audio. They had no audio for 2.8 to 7.3 s, and listed URIs got 503 or 410. A site that had the channels gave 0.3 s.
+
+**Cause.** A join gets 6.5 s of entries unless its link sheds live video ([WRONG-5](wrong-5-listed-part-410.md)). An idle link sheds nothing, whatever its cap. The entries travel as Audio, first in, first out, so live audio waits for all of them. The links to the edge were sampled every 0.1 s in two runs.
+
+| Time from the joins | The relay's link |
+|---|---|
+| 0.1 s | It has sent about 90 KB of video at an unlimited rate |
+| 0.4 s | It has found the cap and sheds all live video, but 210 to 220 KB of audio are queued, over 2 s of the cap |
+| 2 to 5 s | Relays of other regions send 55 to 330 KB of video each, over links that were idle too. The relay's throughput falls from 780 to about 450 kbit/s |
+| About 3 s | Queued entries expire, and 50 to 65 KB of them are dropped. More audio is queued afterwards, probably answers to fetches |
+| 5.5 to 7 s | The queue is empty |
+
+So the first video is a small part of it. The old audio is the cause, and the other regions' copies prolong it.
+
+**Attempt.** A relay sent each entry before the short window of 1.5 s in a message with `IsCanceled`, which became true once the link shed a lowest rendition. Later entries then named the short window's start as `oldest`, and the edge jumped there. A canceled entry did not count as a drop, so fetches of it were not answered. It took 75 lines in `distribution`, and changed neither the link nor the protocol.
+
+| Cap in Mbit/s | Runs before, with it | Longest silence before | With it | `P2.fetchable` before | With it |
+|--:|--:|--:|--:|--:|--:|
+| 0.8 | 10, 9 | 3.1 to 8.8 s | 1.0 to 2.2 s | 0 to 5 | 4 to 14 |
+| 1.5 | 4, 4 | 1.7 to 2.7 s | 1.1 to 1.6 s | 0 to 3 | 0 to 10 |
+| 3 | 4, 4 | 1.1 to 1.9 s | 1.0 to 1.8 s | 0 | 0 |
+
+Up to eight clusters shared five cores. Ten other scenarios, with a warm site, lost origins and caps between regions, showed no difference beyond that between runs, in one to five runs each.
+
+**Why it was not kept.** It exchanges one broken promise for another. The edge [reads canceled entries on request](live-29-parts-before-a-short-window.md), but the oldest expire first. The window is about 300 KB, and the oldest URIs have 2 s left. That needs 1.2 Mbit/s beside 0.35 of live audio, so no order of sending keeps both promises at these caps. Live audio first is the better order, and links that already shed use it.
+
+**Test.** `TestColdJoinsReachLiveAudioOverALinkThatShowsItsCapOnlyThen` is the expected failure. It passed with the attempt.
