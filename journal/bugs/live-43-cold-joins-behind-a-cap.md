@@ -18,7 +18,7 @@ So the first video is a small part of it. The old audio is the cause, and the ot
 
 | Cap in Mbit/s | Runs before, with it | Longest silence before | With it | `P2.fetchable` before | With it |
 |--:|--:|--:|--:|--:|--:|
-| 0.8 | 10, 9 | 3.1 to 8.8 s | 1.0 to 2.2 s | 0 to 5 | 4 to 14 |
+| 0.8 | 11, 9 | 3.1 to 8.8 s | 1.0 to 2.2 s | 0 to 5 | 4 to 14 |
 | 1.5 | 4, 4 | 1.7 to 2.7 s | 1.1 to 1.6 s | 0 to 3 | 0 to 10 |
 | 3 | 4, 4 | 1.1 to 1.9 s | 1.0 to 1.8 s | 0 | 0 |
 
