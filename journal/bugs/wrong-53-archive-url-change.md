@@ -15,3 +15,5 @@
 **Tests.** `TestArchiveAtAnotherURLGetsTheSegmentsThatItLacks` and `TestExpiredSegmentsOfAnotherArchiveAreGapsThatACopyFills` failed before the fix.
 
 **A cost that a tester measured.** If nodes reach one store by different URLs, a restart of a cataloger posts `show.archived` three times for each show that ended in the last 7 minutes. It stays, since a moved store needs the same step for its playlists.
+
+**The first procedure truncated shows.** It had one copy before the restart. The last tester, a model, ended a show over 7 minutes before that restart, and the new store kept the copy's running playlists: 480 of 1,500 pictures, reported as complete, in 6 of 6 channels. With a second pass just before the restart everything was whole (one run), so the procedure has that pass. The nodes still do not compare closed shows.
