@@ -1,4 +1,4 @@
-# LIVE-43: cold joins at a capped site delay live audio for seconds (open)
+# LIVE-43: cold joins at a capped site delayed live audio for seconds (shortened, still open)
 
 **Found by** the viewers tester, a model. Sixteen viewers of four channels failed over to a site that had none of those channels, and was capped at 0.8 Mbit/s, three times their audio. They had no audio for 2.8 to 7.3 s, and listed URIs got 503 or 410. A site that had the channels gave 0.3 s.
 
@@ -14,7 +14,7 @@
 
 So the first video is a small part of it. The old audio is the cause, and the other regions' copies prolong it.
 
-**Attempt.** A relay sent each entry before the short window of 1.5 s in a message with `IsCanceled`, which became true once the link shed a lowest rendition. Later entries then named the short window's start as `oldest`, and the edge jumped there. A canceled entry did not count as a drop, so fetches of it were not answered. It took 75 lines in `distribution`, and changed neither the link nor the protocol.
+**Fix.** A relay sends each entry before the short window of 1.5 s in a message with `IsCanceled`, which becomes true once the link sheds a lowest rendition. Later entries then name the short window's start as `oldest`, and the edge jumps there. A canceled entry does not count as a drop, so fetches of it are not answered. The link and the protocol are unchanged.
 
 | Cap in Mbit/s | Runs before, with it | Longest silence before | With it | `P2.fetchable` before | With it |
 |--:|--:|--:|--:|--:|--:|
@@ -24,6 +24,15 @@ So the first video is a small part of it. The old audio is the cause, and the ot
 
 Up to eight clusters shared five cores. Ten other scenarios, with a warm site, lost origins and caps between regions, showed no difference beyond that between runs, in one to five runs each.
 
-**Why it was not kept.** It exchanges one broken promise for another. The edge [reads canceled entries on request](live-29-parts-before-a-short-window.md), but the oldest expire first. The window is about 300 KB, and the oldest URIs have 2 s left. That needs 1.2 Mbit/s beside 0.35 of live audio, so no order of sending keeps both promises at these caps. Live audio first is the better order, and links that already shed use it.
+**Cost.** More listed URIs fail at such a site. The edge [reads canceled entries on request](live-29-parts-before-a-short-window.md), but the oldest expire first. The window is about 300 KB, and the oldest URIs have 2 s left. That needs 1.2 Mbit/s beside 0.35 of live audio, so no order of sending keeps both promises at these caps. Live audio first is the better order, and links that already shed use it.
 
-**Test.** `TestColdJoinsReachLiveAudioOverALinkThatShowsItsCapOnlyThen` is the expected failure. It passed with the attempt.
+| Cap in Mbit/s | `P2.fetchable` in each run before | With the fix |
+|--:|---|---|
+| 0.8 | 0, 0, 0, 0, 0, 1, 2, 3, 3, 3, 5 | 4, 4, 4, 6, 8, 9, 10, 14, 14 |
+| 1.5 | 0, 0, 2, 3 | 0, 4, 5, 10 |
+
+The failures that were read concerned parts 3.3 to 5.4 s old, and most were 410 or 503 after 2.0 to 3.2 s.
+
+**Open.** Those URIs have no short test. One of nine runs at 0.8 Mbit/s had 2.2 s of silence. A relay that is cold itself forwards its whole window, and cancels none of it.
+
+**Test.** `TestColdJoinsReachLiveAudioOverALinkThatShowsItsCapOnlyThen` fails without the fix.

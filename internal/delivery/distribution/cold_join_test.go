@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/network/transport"
-	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // limitAudioRate queues the items of transport.Audio on a link, and delivers them in order at bytesPerSecond.
@@ -61,19 +60,17 @@ func (s *simulation) startColdJoins(joinAt time.Duration) (viewers []*viewer) {
 }
 
 func TestColdJoinsReachLiveAudioOverALinkThatShowsItsCapOnlyThen(t *testing.T) {
-	knownbug.ExpectFailure(t, "LIVE-43", func(t *testing.T) {
-		for phase := range time.Duration(partsPerSegment) {
-			simulateCase(t, fmt.Sprint("part ", int(phase)), 1, func(s *simulation) {
-				viewers := s.startColdJoins(10*time.Second + phase*partDuration)
-				time.Sleep(1500 * time.Millisecond)
-				for number, v := range viewers {
-					v.mutex.Lock()
-					entries := v.entries
-					v.mutex.Unlock()
-					require.NotEmpty(s.t, entries, "channel %d", number)
-					require.Less(s.t, time.Since(getCutTime(entries[len(entries)-1])), 600*time.Millisecond, "channel %d", number)
-				}
-			})
-		}
-	})
+	for phase := range time.Duration(partsPerSegment) {
+		simulateCase(t, fmt.Sprint("part ", int(phase)), 1, func(s *simulation) {
+			viewers := s.startColdJoins(10*time.Second + phase*partDuration)
+			time.Sleep(1500 * time.Millisecond)
+			for number, v := range viewers {
+				v.mutex.Lock()
+				entries := v.entries
+				v.mutex.Unlock()
+				require.NotEmpty(s.t, entries, "channel %d", number)
+				require.Less(s.t, time.Since(getCutTime(entries[len(entries)-1])), 600*time.Millisecond, "channel %d", number)
+			}
+		})
+	}
 }

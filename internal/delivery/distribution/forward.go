@@ -18,6 +18,7 @@ func (sub *subscriber) covers(track media.Track, index uint64) bool {
 func (sub *subscriber) forwardSlot(r *row, track media.Track, isUnsent bool) {
 	if track == media.TrackIndex && sub.hasPayloads() {
 		sub.updateSuspended(r)
+		sub.updateWindowStart()
 		if sub.floors[track] == 0 {
 			sub.startIndexTrack()
 			return
@@ -90,6 +91,10 @@ func (sub *subscriber) sendSlot(itemType itemType, r *row, track media.Track, fl
 	}
 	if sub.peer.relay != nil && outgoing.isPart() && outgoing.getForm() == stage.FormSaved {
 		outgoing.part = r.slots[track].part.Share()
+	}
+	if prefix := sub.windowPrefix; prefix != nil && track == media.TrackIndex && r.index < prefix.end {
+		prefix.queueRecord(&outgoing, s.now)
+		return true
 	}
 	if track == media.TrackIndex || itemType == itemNotice {
 		sub.peer.queueItem(&outgoing, sub.getNoticeClass(), s.now)

@@ -36,6 +36,8 @@ type subscriber struct {
 	floors [media.TrackCount]uint64
 	// windowStart is where a subscriber without a recent position was told to start.
 	windowStart uint64
+	// windowPrefix is nil unless records before the short window may still be queued.
+	windowPrefix *windowPrefix
 	// suspended are the video tracks of which the link has refused a live part.
 	suspended media.TrackSet
 	// withdrawn are those that are beyond its cutoff and still sent, since withdrawnIndex.
@@ -123,11 +125,14 @@ func (sub *subscriber) startIndexTrack() {
 	isLimited := sub.depth == 0 && (sub.mode == modeProbe && !isOwnerJoin || sub.peer.verdict.Load().shedsLiveVideo())
 	isRecent := lacking.from != 0 && lacking.from+recentPartCount > w.newestSaved
 	if sub.joining.Contains(media.TrackIndex) || isLimited && !isRecent {
-		if sub.windowStart = w.oldest; isLimited {
-			sub.windowStart = cmp.Or(w.findSegmentStart(shortWindow), w.oldest)
-		}
+		shortStart := cmp.Or(w.findSegmentStart(shortWindow), w.oldest)
 		if r := w.rows.findRow(lacking.from); isRecent && r != nil && r.entry != nil {
-			sub.windowStart = max(w.oldest, min(sub.windowStart, r.index-uint64(r.entry.PartInSegment)))
+			shortStart = max(w.oldest, min(shortStart, r.index-uint64(r.entry.PartInSegment)))
+		}
+		if sub.windowStart = w.oldest; isLimited {
+			sub.windowStart = shortStart
+		} else if sub.stream.hub.Tier == TierRelay && sub.mode == modeFull && !sub.peer.isSelf() && shortStart > w.oldest {
+			sub.windowPrefix = &windowPrefix{peer: sub.peer, end: shortStart, expiresAt: sub.stream.now.Add(audioLifetime)}
 		}
 		lacking = trackRange{from: sub.windowStart}
 	}
