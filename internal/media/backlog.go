@@ -80,6 +80,9 @@ func (r *BacklogRun) Describe() BacklogRange {
 	}
 }
 
+// MinPause is the shortest time without a picture that can get filler in a replay. It ends a BacklogRun.
+const MinPause = time.Second
+
 // IsBacklogRecord reports whether payload is an encoded BacklogRecord, and not a sequence of frames.
 func IsBacklogRecord(payload []byte) bool { return bytes.HasPrefix(payload, []byte(backlogMarker)) }
 

@@ -80,4 +80,4 @@ hls.js takes no recovery point for a keyframe, so after a seek it went back to t
 
 A link or a seek failed with a decode error at the first picture that names one from before its keyframe, [as live joins once had](wrong-12-open-gop-and-keyframe-zero.md). hls.js does not notice that error. The watch page now reloads at the playhead, and converts that one GOP with the live player's code. Converting the segments themselves would change the pictures of an uninterrupted decoder, so other pages with hls.js still fail. Each seek costs a reload, and closed GOPs nothing. Test: `TestReplayWithOpenGOPsPlaysFromALink`, now with six seeks.
 
-**A pause within a backlog,** found by the last tester, a model, in 6 of 6 channels: the replay has the slate in place of the grey pictures, so the pictures up to the next keyframe do not decode. The recording decodes. By reading, one backlog run spans the pause, and the catalog finds pauses only between runs.
+**A pause within a backlog,** found by the last tester, a model, in 6 of 6 channels: the replay had the slate in place of the grey pictures, so the pictures up to the next keyframe did not decode. One backlog run spanned the pause, and the catalog finds pauses only between runs. A second without a picture now ends a run (`TestNoBacklogRunSpansAPauseOfItsVideo`), and ffmpeg decodes all six replays. A backlog at 1 fps or less gets one run for each picture.

@@ -135,7 +135,7 @@ func (b *backlog) takeRuns(track media.Track, isDue func(*frame) bool) (runs [][
 	var duration time.Duration
 	for len(*queue) > 0 && (size < fullRecordBytes || duration < fullRecordDuration) && size+(*queue)[0].Size <= maxSlotBytes && isDue((*queue)[0]) {
 		late, index := (*queue)[0], 0
-		for index < len(runs) && !late.follows(runs[index][len(runs[index])-1]) {
+		for index < len(runs) && !late.continuesRun(runs[index][len(runs[index])-1]) {
 			index++
 		}
 		if index == maxRecordRuns {
@@ -148,6 +148,11 @@ func (b *backlog) takeRuns(track media.Track, isDue func(*frame) bool) (runs [][
 	}
 	b.queuedBytes -= size
 	return runs
+}
+
+// continuesRun reports whether f joins the backlog run that ends with last. Readers find a pause only between runs.
+func (f *frame) continuesRun(last *frame) bool {
+	return f.follows(last) && (!f.Track.IsVideo() || f.DecodeTime-last.DecodeTime < media.MinPause)
 }
 
 func newBacklogRun(frames []*frame) media.BacklogRun {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
 )
@@ -20,6 +21,26 @@ func (s *simulation) publishWithOutage(tracks ...[]*hostFrame) result {
 	}
 	s.publish(tracks...)
 	return s.finish(true)
+}
+
+// The catalog finds the pauses of a replay between runs.
+func TestNoBacklogRunSpansAPauseOfItsVideo(t *testing.T) {
+	const pauseStart, pauseEnd = 5 * time.Second, 8 * time.Second
+	s := newSimulation(t)
+	summary := s.publishWithOutage(generateAudio(48000, 0, 15*time.Second), removeFrames(generateVideo(30, 45, 0, 15*time.Second), pauseStart, pauseEnd))
+	assert.Equal(t, noFrames, summary.discardedCount)
+	runCount := 0
+	for _, record := range s.records {
+		state, err := record.DecodeOriginState()
+		require.NoError(t, err)
+		for _, run := range state.Backlog {
+			if run.Track.IsVideo() {
+				runCount++
+				assert.Less(t, run.LastDecodeTime-run.FirstDecodeTime, time.Duration(run.Count)*time.Second/30+time.Second/2)
+			}
+		}
+	}
+	assert.Positive(t, runCount)
 }
 
 func TestTimestampJumpInABacklogLosesNoFrame(t *testing.T) {

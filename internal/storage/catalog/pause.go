@@ -11,12 +11,8 @@ import (
 
 // A slate resets the decoder. If the pictures after a pause depend on those before it, the pause needs filler that follows from those.
 
-const (
-	// minPause is the shortest time without a picture that can get filler.
-	minPause = time.Second
-	// referenceEntryCount covers the pictures that a decoder holds.
-	referenceEntryCount = 8
-)
+// referenceEntryCount covers the pictures that a decoder holds.
+const referenceEntryCount = 8
 
 // LastPicture is the last picture of a run.
 type LastPicture struct {
@@ -68,7 +64,7 @@ func (t *Timeline) addPictures(run *recording.Run, first, last time.Duration) {
 		t.Holes[run.Track] = added
 	} else if latest.isFollowedBy(run) {
 		t.addPause(run, latest, first)
-	} else if latest.Session == run.Session && latest.NextNumber < run.First && first-latest.Position >= minPause {
+	} else if latest.Session == run.Session && latest.NextNumber < run.First && first-latest.Position >= media.MinPause {
 		if t.Holes == nil {
 			t.Holes = map[media.Track]LastPicture{}
 		}
@@ -83,7 +79,7 @@ func (p *LastPicture) isFollowedBy(run *recording.Run) bool {
 // addPause marks the time between previous and run, which starts at the position first, if that is a Pause. No entry tells whether late frames start with a keyframe.
 func (t *Timeline) addPause(run *recording.Run, previous LastPicture, first time.Duration) {
 	trackEntry, _ := run.Record.Entry.FindTrack(run.Track)
-	if duration := first - previous.Position; trackEntry.Keyframe && !run.IsBacklog || duration < minPause || duration > media.BacklogReach {
+	if duration := first - previous.Position; trackEntry.Keyframe && !run.IsBacklog || duration < media.MinPause || duration > media.BacklogReach {
 		return
 	}
 	pause := Pause{run.Track, previous, first}
