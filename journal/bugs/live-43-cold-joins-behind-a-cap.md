@@ -36,3 +36,5 @@ The failures that were read concerned parts 3.3 to 5.4 s old, and most were 410 
 **Open.** Those URIs have no short test. One of nine runs at 0.8 Mbit/s had 2.2 s of silence. A relay that is cold itself forwards its whole window, and cancels none of it.
 
 **Test.** `TestColdJoinsReachLiveAudioOverALinkThatShowsItsCapOnlyThen` fails without the fix.
+
+**An independent check,** by the cold-join tester, a model, in 186 runs of this change and its parent. Bids stayed complete and in order. With three nodes, short caps or mixed releases, runs with a silence over 2 s fell from 6 to 1 of 11, and runs with a failed listed URI rose from 3 to 10 of 11. A cap of 1.5 s is enough for that. With bids and an abrupt loss of the site, the longest silence only fell from 6.9 to 5.9 s, for a cause that is not known.

@@ -28,9 +28,12 @@ const (
 	// heartbeatInterval leaves a margin below push.HeartbeatInterval. It is also
 	// the resolution of request timeouts while no media arrives.
 	heartbeatInterval = 300 * time.Millisecond
-	// A window is warm when its lag is below warmLag, or warmTimeout after its first entry.
-	warmLag     = 600 * time.Millisecond
-	warmTimeout = 300 * time.Millisecond
+	// A window is warm when its lag is below warmLag and no entry has followed for backlogPause, or warmTimeout after its first entry.
+	// An entry within newestEntryLag, the duration of a part, needs no such pause.
+	backlogPause   = 20 * time.Millisecond
+	newestEntryLag = 200 * time.Millisecond
+	warmLag        = 600 * time.Millisecond
+	warmTimeout    = 300 * time.Millisecond
 	// minMeanPartDuration bounds the number of slots if capture times do not advance.
 	minMeanPartDuration = 20 * time.Millisecond
 )
@@ -279,6 +282,13 @@ func (a *alarm) isDue(deadline, now time.Time) bool {
 	return false
 }
 
+// hasReceivedBacklog reports whether the newest entry is the feed's newest. One that is older than a part can precede a later show.
+func (c *channel) hasReceivedBacklog(now time.Time, wakeup *alarm) bool {
+	lag := c.next.lag(now)
+	return lag < newestEntryLag || lag < warmLag && wakeup.isDue(c.next.newest().arrivalTime.Add(backlogPause), now) ||
+		wakeup.isDue(c.firstEntryTime.Add(warmTimeout), now)
+}
+
 // publish brings the next view up to date, replaces the view and wakes the
 // exchanges that the change affects.
 func (c *channel) publish(now time.Time) {
@@ -290,7 +300,7 @@ func (c *channel) publish(now time.Time) {
 		c.timer.Reset(wakeup.time.Sub(now))
 		return
 	}
-	if !c.next.isWarm && len(c.next.window) > 0 && (c.next.lag(now) < warmLag || wakeup.isDue(c.firstEntryTime.Add(warmTimeout), now)) {
+	if !c.next.isWarm && len(c.next.window) > 0 && c.hasReceivedBacklog(now, &wakeup) {
 		c.next.isWarm, c.changed = true, httpserver.AllTopics
 	}
 	c.demandSubstitutes(now)
