@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sobel-market/livedge/internal/media"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // restoreAudio gives the cutter one audio frame that was captured at capturedAt, and lets it save that.
@@ -103,6 +104,16 @@ func TestRestoredFrameIsSavedAfterTheLogHasContinuedPastALongOutage(t *testing.T
 	s.checkEntries()
 	s.findCarrier(session, 9)
 	require.Equal(t, FramesSettled, s.cutter.FindFrameState(session, media.TrackAudio, media.FrameRange{First: 9, End: 10}))
+}
+
+func TestShownFrameIsSavedAtAnyAgeAfterAnotherOriginHasRun(t *testing.T) {
+	knownbug.ExpectFailure(t, "LOSS-35", func(t *testing.T) {
+		s, session, capturedAt := newSimulation(t), uint64(testStart.Add(-time.Hour).UnixMicro()), testStart.Add(-10*time.Minute)
+		s.publish(generateAudio(48000, 0, 2*time.Second))
+		frames := []media.SourceFrame{{Number: 9, DecodeTime: capturedAt.Sub(media.GetSessionStart(session)), CaptureTime: capturedAt, Keyframe: true, Data: []byte{1, 2}}}
+		require.NoError(t, s.cutter.RestoreRecentFrames(media.BacklogRun{Session: session, Config: *newAudioConfig(48000), Frames: frames}, s.getTime()))
+		require.True(t, s.cutter.backlog.hasFrames(), "the frame is discarded")
+	})
 }
 
 func TestRecentRestoreDiscardsAFrameBeyondTheBacklogReach(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/sobel-market/livedge/internal/media"
 	"github.com/sobel-market/livedge/internal/storage/catalog"
 	"github.com/sobel-market/livedge/internal/storage/replay"
+	"github.com/sobel-market/livedge/internal/testbed/knownbug"
 )
 
 // changeArchive restarts the nodes with another URL, whose store has files. It returns the files of the previous store.
@@ -47,6 +48,23 @@ func TestArchiveAtAnotherURLGetsTheSegmentsThatItLacks(t *testing.T) {
 		s.runFor(settleDuration)
 		s.requireArchive(c)
 		s.requireNoHold(c)
+	})
+}
+
+func TestArchiveAtAnotherURLGetsTheEndOfAShowThatClosedAfterItsCopy(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-53", func(t *testing.T) {
+		runSimulation(t, 0, func(s *simulation, c *simulatedCluster) {
+			c.startNodes()
+			c.startHost()
+			s.runFor(30 * time.Second)
+			copied := s.store.copyFiles()
+			s.runFor(30 * time.Second)
+			c.endShow()
+			s.runFor(settleDuration + closeDuration)
+			s.changeArchive(c, copied)
+			s.runFor(settleDuration)
+			s.requireArchive(c)
+		})
 	})
 }
 
