@@ -81,3 +81,5 @@ hls.js takes no recovery point for a keyframe, so after a seek it went back to t
 A link or a seek failed with a decode error at the first picture that names one from before its keyframe, [as live joins once had](wrong-12-open-gop-and-keyframe-zero.md). hls.js does not notice that error. The watch page now reloads at the playhead, and converts that one GOP with the live player's code. Converting the segments themselves would change the pictures of an uninterrupted decoder, so other pages with hls.js still fail. Each seek costs a reload, and closed GOPs nothing. Test: `TestReplayWithOpenGOPsPlaysFromALink`, now with six seeks.
 
 **A pause within a backlog,** found by the last tester, a model, in 6 of 6 channels: the replay had the slate in place of the grey pictures, so the pictures up to the next keyframe did not decode. One backlog run spanned the pause, and the catalog finds pauses only between runs. A second without a picture now ends a run (`TestNoBacklogRunSpansAPauseOfItsVideo`), and ffmpeg decodes all six replays. A backlog at 1 fps or less gets one run for each picture.
+
+**A bid at a change of hosts.** The record tester's case, with hosts 100 ms from their origin, finds 1 of 268 and 1 of 275 bids at the first audio of the new host, against 26 of 240 at commit 5237dcef. The first was 0.64 s after that audio's capture. The case held once at commit e4710d8a. The cause was not traced.
